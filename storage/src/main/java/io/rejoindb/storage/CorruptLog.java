@@ -3,6 +3,7 @@ package io.rejoindb.storage;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -18,7 +19,6 @@ import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,12 +62,29 @@ public record CorruptLog(
     }
   }
 
-  /** Returns null unless the data directory of {@code identity} has replaced a corrupt one. */
-  static @Nullable CorruptLog readRecord(Disk disk, Identity identity) throws IOException {
+  /** Returns whether it belongs to the history of {@code state}, and ends after {@code last}. */
+  boolean isLaterThan(DurableState state, LogPosition last) {
+    History history = state.history();
+    return history != null && history.id().equals(historyId) && endsAfter(last);
+  }
+
+  private boolean endsAfter(LogPosition position) {
+    return lastPosition != null && lastPosition.isAfter(position);
+  }
+
+  /**
+   * Returns null unless the data directory of {@code identity} has replaced a corrupt one, or its
+   * log, which ends at {@code last}, is still behind the corrupt one after a snapshot.
+   */
+  static @Nullable CorruptLog readRecord(Disk disk, Identity identity, LogPosition last)
+      throws IOException {
     long previousNumber = identity.dataNumber() - 1;
     try {
       CorruptLog log = getFile(disk).readValue(CorruptLog::read);
-      return log != null && log.dataNumber == previousNumber ? log : null;
+      return log != null
+              && (log.dataNumber == previousNumber || log.isLaterThan(identity.state(), last))
+          ? log
+          : null;
     } catch (CorruptDataException _) {
       return new CorruptLog(previousNumber, null, null, null);
     }
@@ -126,17 +143,13 @@ public record CorruptLog(
       throws IOException {
     Disk disk = source.disk();
     LogPosition applied = stores.verify(disk, source.findStorePath()).position();
-    IntactSuffix suffix =
-        applied.equals(lastPosition)
-            ? new IntactSuffix(applied, List.of())
-            : IntactSuffix.readAfter(disk, source.getLogPath(), options, applied);
-    if (!suffix.getLastPosition().equals(lastPosition)) {
-      throw new CorruptDataException(source.getLogPath() + " does not end at " + lastPosition);
+    try (Log log = Log.create(disk, target.getLogPath(), options, saltSeed, applied)) {
+      IntactSuffix suffix = new IntactSuffix(disk, source.getLogPath(), options, applied);
+      if (endsAfter(applied) && endsAfter(suffix.copyEntries(log))) {
+        throw new CorruptDataException(source.getLogPath() + " ends before " + lastPosition);
+      }
     }
     source.copyStoreTo(target);
-    try (Log log = Log.create(disk, target.getLogPath(), options, saltSeed, applied)) {
-      log.append(suffix.entries());
-    }
   }
 
   private static void write(Encoder out, CorruptLog log) {

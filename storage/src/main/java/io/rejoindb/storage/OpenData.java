@@ -60,9 +60,9 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
           StateStore _ = store) {
         if (failure instanceof CorruptDataException) {
           LogPosition last =
-              log == null
+              log == null || store != null
                   ? findEndAfterStore(directory, stores, store, options)
-                  : findRestorableEnd(log, store);
+                  : findEndOfWholeLog(log);
           boolean isRestorable =
               last != null
                   && last.index().isAfter(LogIndex.ZERO)
@@ -75,17 +75,12 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
     }
   }
 
-  /** Returns null unless {@code log} replaces a missing {@code store}, or ends before it. */
-  private static @Nullable LogPosition findRestorableEnd(Log log, @Nullable StateStore store) {
-    LogPosition last = log.getRange().getLastPosition();
-    if (store == null) {
-      return log.getRange().base().equals(LogPosition.ZERO) ? last : null;
-    }
-    LogPosition applied = store.getAppliedState().position();
-    return applied.index().isAfter(last.index()) ? applied : null;
+  /** Returns null unless {@code log} can replace a missing store. */
+  private static @Nullable LogPosition findEndOfWholeLog(Log log) {
+    return log.getRange().base().equals(LogPosition.ZERO) ? log.getRange().getLastPosition() : null;
   }
 
-  /** Returns the end of a log that cannot be opened, or null unless the store covers its damage. */
+  /** Returns the end of a corrupt log, or null unless the store covers its damage. */
   private static @Nullable LogPosition findEndAfterStore(
       DataDirectory directory,
       StateStore.Factory stores,
@@ -96,9 +91,8 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
           store == null
               ? stores.verifyExcept(directory.disk(), directory.findStorePath(), _ -> true)
               : store.getAppliedState();
-      return IntactSuffix.readAfter(
-              directory.disk(), directory.getLogPath(), options, applied.position())
-          .getLastPosition();
+      return new IntactSuffix(directory.disk(), directory.getLogPath(), options, applied.position())
+          .findLastPosition();
     } catch (IOException _) {
       return null; // The caller reports the log's corruption.
     }

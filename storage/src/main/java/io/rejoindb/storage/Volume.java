@@ -70,6 +70,10 @@ public final class Volume implements ImageProvider, Closeable {
   private volatile @Nullable LogSummary stagedSummary;
   private volatile GroupFormat stagedFormat = GroupFormat.INITIAL;
   private volatile LogIndex commitIndex = LogIndex.ZERO;
+
+  /** Whether {@link #RECOVERY_PIN} keeps the whole log until the store is replaced. */
+  private volatile boolean hasCorruptStore;
+
   private boolean closed;
 
   private Volume(
@@ -146,7 +150,7 @@ public final class Volume implements ImageProvider, Closeable {
 
   /** Returns the corrupt log that this volume's data has replaced, or null. */
   public @Nullable CorruptLog readCorruptLog() throws IOException {
-    return CorruptLog.readRecord(disk, root.getIdentity());
+    return CorruptLog.readRecord(disk, root.getIdentity(), data.log().getRange().getLastPosition());
   }
 
   public void saveState(DurableState state) throws IOException {
@@ -341,8 +345,9 @@ public final class Volume implements ImageProvider, Closeable {
         throw corrupt;
       }
       isStoreIntact = false;
+      hasCorruptStore = true;
     } finally {
-      if (isStoreIntact) {
+      if (!hasCorruptStore) {
         retention.unpin(RECOVERY_PIN);
       }
     }
@@ -519,7 +524,9 @@ public final class Volume implements ImageProvider, Closeable {
       close();
       data = openInstalledData(waitForSpace);
       closed = false;
-      // Damage to the last batch looks like a torn tail, but the core counts on every entry.
+      hasCorruptStore = false;
+      retention.unpin(RECOVERY_PIN);
+      // Without its end mark, a damaged last batch looks torn, but the core counts on every entry.
       if (!data.summary().equals(expected)) {
         throw new CorruptDataException(
             "the installed image is " + data.summary() + ", but " + expected + " was staged");
@@ -538,8 +545,8 @@ public final class Volume implements ImageProvider, Closeable {
   /**
    * Does what {@link #setDataAside} does, and records the log's end. Without a leader the log may
    * be the last copy: if it is intact from index 1, only the store is set aside, and the volume
-   * then equals one whose process ended before the first flush. If it is corrupt, {@link
-   * #restoreLog} may still use the store. Only {@link #close} may follow.
+   * then equals one whose process ended before the first flush. Otherwise {@link #restoreLog} may
+   * still use the data, also if the leader is lost later. Only {@link #close} may follow.
    *
    * @param hasLeader whether the group has a serving leader, which can replace the data
    */
@@ -554,7 +561,7 @@ public final class Volume implements ImageProvider, Closeable {
           disk,
           root.getIdentity(),
           data.log().getRange().getLastPosition(),
-          /* isRestorable= */ hasCorruptLog);
+          /* isRestorable= */ hasCorruptLog || (hasLeader && !closed));
       setDataAside();
     }
   }
@@ -587,12 +594,8 @@ public final class Volume implements ImageProvider, Closeable {
 
   /** A rebuild adopts the leader's history before it has the entries of {@code log}. */
   private boolean isBehind(CorruptLog log) {
-    History history = getState().history();
-    LogPosition last = log.lastPosition();
-    return history == null
-        || (history.equals(log.restorableHistory())
-            && last != null
-            && last.isAfter(data.log().getRange().getLastPosition()));
+    return getState().history() == null
+        || log.isLaterThan(getState(), data.log().getRange().getLastPosition());
   }
 
   /** A store that has applied nothing is not rebuilt, so that corruption cannot cause a loop. */

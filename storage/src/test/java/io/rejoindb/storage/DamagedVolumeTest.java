@@ -136,9 +136,6 @@ class DamagedVolumeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Zeros up to the end of the newest segment equal space that was never written",
-      withExceptions = AssertionError.class)
   void zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption() throws IOException {
     subject.volume.appendEntries(ENTRIES.subList(0, 1));
     Path segment = listSegments().getLast();

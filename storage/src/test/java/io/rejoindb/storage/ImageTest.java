@@ -125,6 +125,7 @@ class ImageTest {
       lastUsedOffset--;
     }
     flipBit(segment, lastUsedOffset);
+    Files.delete(segment.resolveSibling("newest-segment")); // Opening would notice the loss.
 
     assertThatThrownBy(target.volume::installImage)
         .isInstanceOf(CorruptDataException.class)

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.storage.image.ImageSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -252,11 +252,10 @@ class RecoverySourceTest {
     assertThat(subject.volume.getState().generations()).doesNotContainAnyElementsOf(generations);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only the newest segment is read past a corrupt batch",
-      withExceptions = AssertionError.class)
-  void restoresAStoreThatEndsAfterACorruptBatchOfAnOlderSegment() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"at a start", "without a leader", "with a leader"})
+  void restoresAStoreThatEndsAfterACorruptBatchOfAnOlderSegment(String detection)
+      throws IOException {
     List<LogEntry> entries = createEntries(1, 31, 60, 100);
     subject.volume.appendEntries(entries.subList(0, 1));
     // Replacing a suffix starts a segment, whose first batch is entry 31.
@@ -269,13 +268,132 @@ class RecoverySourceTest {
       subject.volume.appendEntries(List.of(entry));
     }
     flipBit(segment, 40);
-    subject.volume.setCorruptDataAside(false);
-    subject.reopen();
+    if (!detection.equals("at a start")) {
+      subject.volume.setCorruptDataAside(detection.equals("with a leader"));
+    }
 
-    subject.volume.restoreLog();
-    subject.reopen();
+    reopenAndRestoreLog();
 
     assertThat(subject.readFrom(32)).isEqualTo(unflushedEntries);
+  }
+
+  @Test
+  void doesNotRestoreTheReplacedEntriesOfAnOlderSegment() throws IOException {
+    subject.stores.current.requestFlush();
+    List<LogEntry> original = createEntries(1, 31, 35, 100);
+    List<LogEntry> replacement = createEntries(2, 32, 32, 100);
+    subject.volume.appendEntries(original);
+    subject.volume.appendEntries(replacement);
+    damageFirstSegment();
+    subject.volume.setCorruptDataAside(false);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(31)).containsExactly(original.getFirst(), replacement.getFirst());
+  }
+
+  @Test
+  void doesNotRestoreALogWithACorruptUnflushedEntryInAnOlderSegment() throws IOException {
+    flipBit(listSegments("data-1/log").getFirst(), 7 * BLOCK + 40);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.volume.getState().history()).isNull();
+    assertThat(subject.volume.readCorruptLog()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 30", "false, 29"})
+  void restoresWhatRemainsOfALogThatHasLostItsLastBatch(boolean isFlushed, int expectedIndex)
+      throws IOException {
+    if (isFlushed) {
+      subject.stores.current.requestFlush();
+    }
+    flipBit(listSegments("data-1/log").getLast(), 6 * BLOCK);
+
+    reopenAndRestoreLog();
+
+    assertThat(directory.resolve("set-aside-1")).isNotEmptyDirectory();
+    assertThat(subject.volume.getLogSummary().lastIndex()).isEqualTo(new LogIndex(expectedIndex));
+  }
+
+  @Test
+  void restoresAWholeLogThatWasSetAsideWithALeader() throws IOException {
+    subject.volume.setCorruptDataAside(true);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"29, true", "30, false"})
+  void restoresTheLogOnlyOverAnEarlierSnapshot(
+      int snapshotIndex, boolean isRestored, @TempDir Path sourceDirectory) throws IOException {
+    reopenWithoutStore();
+    subject.joinHistory();
+    installSnapshot(sourceDirectory, ENTRIES.subList(0, snapshotIndex));
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(isRestored ? ENTRIES : List.of());
+    assertThat(subject.volume.readCorruptLog()).isNull();
+  }
+
+  @Test
+  void aRepeatedRestoreChangesNothing() throws IOException {
+    reopenWithoutStore();
+    reopenAndRestoreLog();
+    List<GenerationId> generations = subject.volume.getState().generations();
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+    assertThat(subject.volume.getState().generations()).containsAll(generations);
+  }
+
+  @Test
+  void compactsTheLogOnceASnapshotHasReplacedTheCorruptStore(@TempDir Path sourceDirectory)
+      throws IOException {
+    subject.stores.isCorrupt = true;
+    subject.volume.verifyForRecovery(false, () -> false);
+    subject.stores.isCorrupt = false;
+    installSnapshot(sourceDirectory, ENTRIES);
+
+    subject.commitEach(createEntries(1, 31, 60, 100));
+
+    assertThat(subject.readFrom(31)).isEmpty();
+  }
+
+  @Test
+  void keepsTheWholeLogIfALaterVerificationSkipsTheCorruptFile() throws IOException {
+    subject.stores.current.requestFlush();
+    subject.stores.isCorrupt = true;
+    subject.volume.verifyForRecovery(false, () -> false);
+    subject.stores.isCorrupt = false;
+
+    subject.volume.verifyForRecovery(false, () -> true);
+    subject.volume.runMaintenance();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+  }
+
+  private void installSnapshot(Path sourceDirectory, List<LogEntry> entries) throws IOException {
+    try (TestVolume source = new TestVolume(sourceDirectory, createOwner(0, 2))) {
+      source.joinHistory();
+      source.commitEach(entries);
+      try (ImageSource image = source.volume.exportImage(false);
+          ImageImport staging = subject.volume.beginImport(image)) {
+        staging.finish();
+      }
+    }
+    subject.volume.installImage();
+  }
+
+  private void reopenAndRestoreLog() throws IOException {
+    subject.reopen();
+    subject.volume.restoreLog();
+    subject.reopen();
   }
 
   private void reopenWithoutStore() throws IOException {

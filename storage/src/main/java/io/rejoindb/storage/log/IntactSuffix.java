@@ -1,66 +1,131 @@
 package io.rejoindb.storage.log;
 
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** All {@code entries} after {@code base} of a log whose newest segment may be damaged before. */
-public record IntactSuffix(LogPosition base, List<LogEntry> entries) {
-  /**
-   * Reads the newest segment in {@code directory} without modifying it, and ignores a torn tail.
-   *
-   * @throws CorruptDataException unless its intact batches continue from {@code base} without a gap
-   */
-  public static IntactSuffix readAfter(
-      Disk disk, String directory, LogOptions options, LogPosition base) throws IOException {
-    List<LogEntry> entries = readNewestEntries(disk, directory, options);
-    // Only an entry of the same leader proves that the log contains base.
-    boolean containsBase =
-        entries.stream()
+/**
+ * The entries after {@code base} of the log in {@code directory}, which may be damaged before them
+ * and may have lost its tail. It does not modify the log, and reads one segment at a time.
+ *
+ * <p>The methods throw {@link CorruptDataException} unless the intact batches continue from {@code
+ * base} without a gap, or end before it.
+ */
+public record IntactSuffix(Disk disk, String directory, LogOptions options, LogPosition base) {
+  private interface EntrySink {
+    void append(List<LogEntry> entries) throws IOException;
+  }
+
+  /** The intact batches of a segment. {@code layout} is null if the first one is damaged. */
+  private record SegmentContents(@Nullable LogLayout layout, List<LogEntry> entries) {}
+
+  /** Returns the position of the last entry, or {@code base} if there is none. */
+  public LogPosition findLastPosition() throws IOException {
+    return scanEntries(_ -> {});
+  }
+
+  /** Appends the entries to {@code target}, which ends at {@code base}, and returns its new end. */
+  public LogPosition copyEntries(Log target) throws IOException {
+    return scanEntries(target::append);
+  }
+
+  private LogPosition scanEntries(EntrySink sink) throws IOException {
+    SegmentContents newest = readNewestSegment();
+    LogLayout layout = newest.layout();
+    if (endsBeforeBase(newest)) {
+      return base;
+    }
+    if (!containsBase(newest)) {
+      throw describeGap();
+    }
+    LogPosition last = base;
+    for (int i = 0; layout != null && i < layout.segments().size() - 1; i++) {
+      LogIndex lastIndex = layout.getLastIndex(i);
+      if (lastIndex.isAfter(base.index())) {
+        List<LogEntry> entries = readSegment(layout.segments().get(i).id()).entries();
+        // The next segment has replaced these.
+        entries.removeIf(entry -> entry.index().isAfter(lastIndex));
+        last = appendEntries(entries, last, sink);
+      }
+    }
+    return appendEntries(newest.entries(), last, sink);
+  }
+
+  private boolean endsBeforeBase(SegmentContents newest) {
+    LogLayout layout = newest.layout();
+    return newest.entries().isEmpty()
+        ? layout != null && base.index().isAfter(layout.range().lastIndex())
+        : base.index().isAfter(newest.entries().getLast().index());
+  }
+
+  /** Besides the layout, only an entry of the same leader proves that the log contains base. */
+  private boolean containsBase(SegmentContents newest) {
+    LogLayout layout = newest.layout();
+    return (layout != null && layout.range().contains(base))
+        || newest.entries().stream()
             .anyMatch(entry ->
                 entry.index().isAtLeast(base.index())
                     && entry.position().term().equals(base.term()));
-    IntactSuffix suffix =
-        new IntactSuffix(
-            base, entries.stream().filter(entry -> entry.index().isAfter(base.index())).toList());
-    if (!containsBase
-        || suffix.getLastPosition().index().value()
-            != base.index().value() + suffix.entries.size()) {
-      throw new CorruptDataException(directory + " has no intact suffix from " + base);
-    }
-    return suffix;
   }
 
-  public LogPosition getLastPosition() {
-    return entries.isEmpty() ? base : entries.getLast().position();
-  }
-
-  private static List<LogEntry> readNewestEntries(Disk disk, String directory, LogOptions options)
+  /**
+   * Passes on the {@code entries} after base, which must follow {@code last}, and returns the end.
+   */
+  private LogPosition appendEntries(List<LogEntry> entries, LogPosition last, EntrySink sink)
       throws IOException {
-    List<LogEntry> entries = new ArrayList<>();
-    if (!disk.isDirectory(directory)) {
-      return entries;
+    entries.removeIf(entry -> base.index().isAtLeast(entry.index()));
+    LogPosition end = entries.isEmpty() ? last : entries.getLast().position();
+    if (end.index().value() != last.index().value() + entries.size()) {
+      throw describeGap();
     }
-    long newestNumber = new NewestSegmentFile(disk, directory).readNumber();
-    for (SegmentId id : LogTail.listSegmentFiles(disk, directory).reversed()) {
-      if (id.number() < newestNumber || !entries.isEmpty()) {
-        break;
-      }
-      try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0)) {
-        for (Batch batch = reader.findIntactBatch();
-            batch != null;
-            batch = reader.findIntactBatch()) {
-          if (batch.layout() != null) {
-            reader.checkSize(batch.layout().segments().getLast());
-          }
-          entries.addAll(batch.entries());
+    sink.append(entries);
+    return end;
+  }
+
+  private SegmentContents readNewestSegment() throws IOException {
+    if (disk.isDirectory(directory)) {
+      long newestNumber =
+          new NewestSegmentFile(disk, directory, options).readMark().segmentNumber();
+      for (SegmentId id : LogTail.listSegmentFiles(disk, directory).reversed()) {
+        if (id.number() < newestNumber) {
+          break;
+        }
+        SegmentContents contents = readSegment(id);
+        if (contents.layout() != null || !contents.entries().isEmpty()) {
+          return contents;
         }
       }
     }
-    return entries;
+    throw describeGap();
+  }
+
+  private SegmentContents readSegment(SegmentId id) throws IOException {
+    LogLayout layout = null;
+    List<LogEntry> entries = new ArrayList<>();
+    try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0)) {
+      for (Batch batch = reader.findIntactBatch();
+          batch != null;
+          batch = reader.findIntactBatch()) {
+        if (batch.layout() != null) {
+          layout = batch.layout();
+          reader.checkSize(layout.segments().getLast());
+        }
+        entries.addAll(batch.entries());
+      }
+    } catch (NoSuchFileException _) {
+      throw describeGap();
+    }
+    return new SegmentContents(layout, entries);
+  }
+
+  private CorruptDataException describeGap() {
+    return new CorruptDataException(directory + " has no intact suffix from " + base);
   }
 }

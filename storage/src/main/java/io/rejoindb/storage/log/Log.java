@@ -24,6 +24,7 @@ public final class Log extends LogReader implements Closeable {
   private static final int MAX_UNINDEXED_SEGMENT_COUNT = 2;
 
   private final SegmentPool pool;
+  private final NewestSegmentFile newestFile;
   private SegmentWriter writer;
   private MembershipIndex memberships;
 
@@ -38,6 +39,7 @@ public final class Log extends LogReader implements Closeable {
     super(disk, directory, options, layout);
     this.memberships = memberships;
     this.pool = pool;
+    this.newestFile = new NewestSegmentFile(disk, directory, options);
     this.writer = writer;
   }
 
@@ -69,24 +71,28 @@ public final class Log extends LogReader implements Closeable {
   /**
    * Opens and syncs an existing log, dropping a torn tail.
    *
-   * @throws CorruptDataException if the newest segment is lost, or damaged before its last batch
+   * @throws CorruptDataException if the newest segment is lost, or a completed append is damaged
    */
   public static Log open(Disk disk, String directory, LogOptions options, long saltSeed)
       throws IOException {
     LogTail tail = LogTail.scan(disk, directory, options);
     List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();
-    // An earlier build, or a process that ended within a roll, has not recorded this segment.
-    NewestSegmentFile newestFile = new NewestSegmentFile(disk, directory);
-    if (newestFile.readNumber() < live.getLast().number()) {
-      newestFile.writeNumber(live.getLast());
-      disk.syncDirectory(directory);
-    }
     SegmentPool pool =
         new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
     tail.files().stream().filter(id -> !live.contains(id)).forEach(pool::release);
     SegmentWriter writer =
         new SegmentWriter(disk, directory, live.getLast(), options, tail.endOffset());
-    return new Log(disk, directory, options, tail.layout(), tail.memberships(), pool, writer);
+    Log log = new Log(disk, directory, options, tail.layout(), tail.memberships(), pool, writer);
+    try {
+      // An earlier build, or a process that ended within an append, has not recorded this end.
+      var _ = log.newestFile.readMark();
+      log.newestFile.writeMark(writer);
+      return log;
+    } catch (IOException failure) {
+      try (log) {
+        throw failure;
+      }
+    }
   }
 
   /**
@@ -110,6 +116,7 @@ public final class Log extends LogReader implements Closeable {
       switchSegment(firstIndex, entries);
     } else {
       writer.append(batch, batchBytes);
+      newestFile.writeMark(writer);
       batchOffsets.record(writer.getId(), entries, offset);
       publishEntries(entries);
     }
@@ -206,7 +213,8 @@ public final class Log extends LogReader implements Closeable {
   @Override
   public void close() throws IOException {
     closed = true;
-    try (pool) {
+    try (pool;
+        newestFile) {
       writer.close();
     }
   }
@@ -241,7 +249,7 @@ public final class Log extends LogReader implements Closeable {
       next.close();
       throw failure;
     }
-    new NewestSegmentFile(disk, directory).writeNumber(next.getId());
+    newestFile.writeMark(next);
   }
 
   private synchronized void publishEntries(List<LogEntry> entries) {

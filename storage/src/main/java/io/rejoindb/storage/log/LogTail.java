@@ -3,6 +3,7 @@ package io.rejoindb.storage.log;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.storage.log.NewestSegmentFile.EndMark;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ record LogTail(
     }
     disk.syncDirectory(directory);
     // This precedes the listing, because another process may be appending to the log.
-    long newestNumber = new NewestSegmentFile(disk, directory).readNumber();
+    EndMark mark = new NewestSegmentFile(disk, directory, options).readMark();
     List<SegmentId> files = listSegmentFiles(disk, directory);
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer =
@@ -44,13 +45,17 @@ record LogTail(
                   LocalDisk.BLOCK_SIZE)
               .asByteBuffer();
       for (SegmentId id : files.reversed()) {
-        if (id.number() < newestNumber) {
+        if (id.number() < mark.segmentNumber()) {
           throw new CorruptDataException(
-              directory + " has lost its segment " + newestNumber + ", or its first batch");
+              directory + " has lost its segment " + mark.segmentNumber() + ", or its first batch");
         }
         try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0, buffer)) {
           LogTail tail = readTail(reader, id, files);
           if (tail != null) {
+            if (mark.isAfter(new EndMark(id.number(), tail.endOffset()))) {
+              throw reader.describeCorruption(
+                  "batches were synced up to offset " + mark.endOffset());
+            }
             reader.sync();
             return tail;
           }

@@ -4,44 +4,99 @@ import io.rejoindb.storage.disk.Checksums;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFile;
 import io.rejoindb.storage.disk.DiskFullException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Records the number of the newest segment whose first batch is durable. No other file names that
- * segment, so without this one its loss would look like a log that had never reached it.
+ * Records the end of the log's last durable batch. Without this file, the loss of the newest
+ * segment or of its last batches would look like a log that had never reached them.
  *
- * <p>The number is a lower bound: a missing, damaged or outdated file proves nothing. It is
- * overwritten in place, which costs one sync and needs no free space.
+ * <p>The mark is a lower bound: a missing, damaged or outdated file proves nothing. Two blocks are
+ * overwritten alternately, so a torn write leaves the previous mark, and no free space is needed.
  */
-record NewestSegmentFile(Disk disk, String directory) {
+final class NewestSegmentFile implements Closeable {
   private static final String FILE_NAME = "newest-segment";
-  private static final int FILE_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int BLOCK_COUNT = 2;
+  private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
 
-  /** Returns 0, which is below every segment's number, if the file is missing or damaged. */
-  long readNumber() throws IOException {
-    ByteBuffer contents;
-    try {
-      contents = ByteBuffer.wrap(disk.readAllBytes(Disk.join(directory, FILE_NAME)));
-    } catch (NoSuchFileException _) {
-      return 0;
+  /** The segment {@code segmentNumber} was durable up to {@code endOffset}. */
+  record EndMark(long segmentNumber, long endOffset) {
+    boolean isAfter(EndMark other) {
+      return segmentNumber == other.segmentNumber
+          ? endOffset > other.endOffset
+          : segmentNumber > other.segmentNumber;
     }
-    return contents.remaining() >= FILE_BYTES
-            && contents.getInt(Long.BYTES) == Checksums.compute(contents.slice(0, Long.BYTES))
-        ? contents.getLong(0)
-        : 0;
   }
 
-  /** Records {@code segment}, whose first batch is durable. */
-  void writeNumber(SegmentId segment) throws IOException {
-    ByteBuffer contents = ByteBuffer.allocate(FILE_BYTES).putLong(0, segment.number());
-    contents.putInt(Long.BYTES, Checksums.compute(contents.slice(0, Long.BYTES)));
-    try (DiskFile file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.WRITE)) {
-      file.write(contents, 0);
-      file.sync();
+  private final Disk disk;
+  private final String directory;
+  private final ByteBuffer block;
+  private @Nullable DiskFile writableFile;
+  private int nextBlockIndex;
+
+  NewestSegmentFile(Disk disk, String directory, LogOptions options) {
+    this.disk = disk;
+    this.directory = directory;
+    this.block = ByteBuffer.allocate(options.blockSize());
+  }
+
+  /**
+   * Returns the latest intact mark, which the next {@link #writeMark} does not overwrite. Without
+   * one, the result precedes every segment. It leaves no file open.
+   */
+  EndMark readMark() throws IOException {
+    EndMark latest = new EndMark(0, 0);
+    try (DiskFile file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.DIRECT_READ)) {
+      long blockCount = Math.min(BLOCK_COUNT, file.size() / block.capacity());
+      for (int i = 0; i < blockCount; i++) {
+        file.read(block.clear(), (long) i * block.capacity());
+        EndMark mark = new EndMark(block.getLong(0), block.getLong(Long.BYTES));
+        if (block.getInt(CHECKSUM_OFFSET) == computeChecksum() && mark.isAfter(latest)) {
+          latest = mark;
+          nextBlockIndex = (i + 1) % BLOCK_COUNT;
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // Earlier builds do not write the file.
+    }
+    return latest;
+  }
+
+  /** Durably records the offset of {@code writer}, up to which its segment is durable. */
+  void writeMark(SegmentWriter writer) throws IOException {
+    block.clear().putLong(0, writer.getId().number()).putLong(Long.BYTES, writer.getOffset());
+    block.putInt(CHECKSUM_OFFSET, computeChecksum());
+    try {
+      DiskFile file = writableFile;
+      if (file == null) {
+        file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.DIRECT_WRITE);
+        writableFile = file;
+        disk.syncDirectory(directory);
+        writeBlock(file); // The first mark fills both blocks, so that the file does not grow later.
+      }
+      writeBlock(file);
     } catch (DiskFullException _) {
       // The batch is part of the log already, so its append must not be repeated.
     }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (writableFile != null) {
+      writableFile.close();
+    }
+  }
+
+  private void writeBlock(DiskFile file) throws IOException {
+    file.write(block.clear(), (long) nextBlockIndex * block.capacity());
+    file.sync();
+    nextBlockIndex = (nextBlockIndex + 1) % BLOCK_COUNT;
+  }
+
+  private int computeChecksum() {
+    return Checksums.compute(block.slice(0, CHECKSUM_OFFSET));
   }
 }

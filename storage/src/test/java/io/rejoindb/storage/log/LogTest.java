@@ -115,7 +115,7 @@ class LogTest {
   void damageAnywhereInTheLastBatchIsATornTail(int offset) throws IOException {
     List<LogEntry> expected = createEntries(1, 1, 1, 100);
     log.append(expected);
-    log.append(createEntries(1, 2, 4, 3000));
+    appendWithoutEndMark(createEntries(1, 2, 4, 3000));
     flipBit(getSegmentPath(0), 2 * BLOCK + offset);
     reopen();
     assertThat(readAll(log)).isEqualTo(expected);
@@ -158,13 +158,59 @@ class LogTest {
   void aTornReplacementLeavesTheOldSuffixWhole() throws IOException {
     List<LogEntry> original = createEntries(1, 1, 5, 100);
     log.append(original);
-    Path newestFile = directory.resolve("log/newest-segment");
-    byte[] newestBefore = Files.readAllBytes(newestFile);
-    log.append(createEntries(2, 3, 3, 100));
+    appendWithoutEndMark(createEntries(2, 3, 3, 100));
     flipBit(getSegmentPath(1), 200);
-    Files.write(newestFile, newestBefore); // It is written only after the batch is synced.
     reopen();
     assertThat(readAll(log)).isEqualTo(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 100, BLOCK + 1, 2 * BLOCK + 1})
+  void damageInTheLastBatchIsCorruptionOnceItsAppendHasReturned(int offset) throws IOException {
+    log.append(createEntries(1, 1, 3, 3000));
+    flipBit(getSegmentPath(0), BLOCK + offset);
+    assertThatThrownBy(this::reopen).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void damageInTheBatchOfAnInterruptedAppendIsCorruptionOnceItWasOpened() throws IOException {
+    appendWithoutEndMark(createEntries(1, 1, 1, 100));
+    reopen();
+    flipBit(getSegmentPath(0), BLOCK);
+    assertThatThrownBy(this::reopen).isInstanceOf(CorruptDataException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, BLOCK})
+  void aTornEndMarkIsNoCorruptionAndLeavesThePreviousOne(int offset) throws IOException {
+    List<LogEntry> entries = createEntries(1, 1, 2, 100);
+    log.append(entries.subList(0, 1));
+    reopen();
+    log.append(entries.subList(1, 2));
+    flipBit(directory.resolve("log/newest-segment"), offset);
+    assertThat(readAll(LogReader.openReadOnly(disk, "log", SMALL_LOG))).isEqualTo(entries);
+
+    flipBit(getSegmentPath(0), BLOCK);
+    flipBit(getSegmentPath(0), 2 * BLOCK);
+    assertThatThrownBy(this::reopen).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void anEndMarkThatAnEarlierBuildLeftOutdatedIsNoCorruption() throws IOException {
+    log.append(createEntries(1, 1, 5, 3000));
+    List<LogEntry> replacement = createEntries(2, 1, 1, 100);
+    appendWithoutEndMark(replacement);
+    log.prepareSegment();
+    reopen();
+    assertThat(readAll(log)).isEqualTo(replacement);
+  }
+
+  /** Leaves the files as a crash does before the append returns. */
+  private void appendWithoutEndMark(List<LogEntry> entries) throws IOException {
+    Path newestFile = directory.resolve("log/newest-segment");
+    byte[] previousContents = Files.readAllBytes(newestFile);
+    log.append(entries);
+    Files.write(newestFile, previousContents);
   }
 
   private Path getSegmentPath(int ordinal) throws IOException {
