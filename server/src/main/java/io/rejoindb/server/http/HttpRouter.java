@@ -17,6 +17,7 @@ import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
+import io.rejoindb.storage.CorruptLog;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -164,7 +165,12 @@ final class HttpRouter {
             .requestGroupUpdate(update.format(), update.tokenWindowMillis());
       }
       if (result.accepted() && action instanceof AdminAction.RestoreLog) {
-        node.requestLogRestore();
+        // A restore restarts the core, so a duplicate request would end a forced recovery.
+        if (metricSources.findCorruptLog().map(CorruptLog::restorableHistory).isPresent()) {
+          node.requestLogRestore();
+        } else {
+          result = RequestResult.reject(node.getName() + " has no restorable set-aside log");
+        }
       }
       if (result.accepted() && action instanceof AdminAction.SlotAction slotAction) {
         result =

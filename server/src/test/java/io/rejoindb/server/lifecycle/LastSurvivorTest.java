@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.server.node.LifecycleEvent;
@@ -80,6 +82,33 @@ class LastSurvivorTest {
     cluster.getRun(SURVIVOR).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
 
     assertRecoversAllRecords();
+  }
+
+  /** An accepted request restarts the core, which ends a forced recovery that it has begun. */
+  @Test
+  void rejectsADuplicateRequestToRestoreItsLog() throws Exception {
+    loseOtherVolumes("24h");
+    damageFiles(store, "CURRENT", 10);
+    cluster.startAll();
+    await().atMost(InProcessCluster.TIMEOUT).ignoreExceptions().until(this::requestLogRestore);
+    cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
+
+    assertThat(requestLogRestore()).isFalse();
+
+    assertRecoversAllRecords();
+  }
+
+  private boolean requestLogRestore() {
+    Observation survivor =
+        cluster.getAdmin().observeGroup(InProcessCluster.GROUP).getResponders().stream()
+            .filter(responder -> responder.name().value().equals(SURVIVOR))
+            .findFirst()
+            .orElseThrow()
+            .observation();
+    return cluster
+        .getAdmin()
+        .send(survivor, InProcessCluster.GROUP, new AdminAction.RestoreLog())
+        .accepted();
   }
 
   private void loseOtherVolumes(String scrubInterval) throws Exception {
