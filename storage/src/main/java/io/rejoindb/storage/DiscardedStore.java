@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What remains of a store that was deleted to make room for an image: a marker file with its
- * applied state, whose membership the log may no longer hold.
+ * applied state, whose membership the log may no longer hold. Without a marker, it stands for a
+ * store that was not opened.
  */
 final class DiscardedStore implements StateStore {
 
@@ -22,7 +23,7 @@ final class DiscardedStore implements StateStore {
 
   private final AppliedState applied;
 
-  private DiscardedStore(AppliedState applied) {
+  DiscardedStore(AppliedState applied) {
     this.applied = applied;
   }
 

@@ -32,7 +32,8 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       StateStore.Factory stores,
       LogOptions options,
       long saltSeed,
-      Executor executor)
+      Executor executor,
+      boolean opensStore)
       throws IOException {
     CompletableFuture<Log> openedLog =
         CompletableFuture.supplyAsync(() -> openLog(directory, options, saltSeed), executor);
@@ -42,10 +43,10 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       if (openedLog.isDone()) {
         joinLog(openedLog);
       }
-      store = openStore(directory, stores, openedLog);
+      store = openStore(directory, stores, openedLog, opensStore);
       Log log = joinLog(openedLog);
       DataDirectory.alignLog(log, store.getAppliedState(), identity.state());
-      if (store instanceof DiscardedStore) {
+      if (opensStore && store instanceof DiscardedStore) {
         // The process that discarded the store may have died before it compacted the log.
         log.reclaimSpace(store.getFlushedIndex());
       }
@@ -88,14 +89,17 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       LogOptions options) {
     try {
       AppliedState applied =
-          store == null
-              ? stores.verifyExcept(directory.disk(), directory.findStorePath(), _ -> true)
-              : store.getAppliedState();
+          store == null ? readAppliedState(directory, stores) : store.getAppliedState();
       return new IntactSuffix(directory.disk(), directory.getLogPath(), options, applied.position())
           .findLastPosition();
     } catch (IOException _) {
       return null; // The caller reports the log's corruption.
     }
+  }
+
+  private static AppliedState readAppliedState(DataDirectory directory, StateStore.Factory stores)
+      throws IOException {
+    return stores.verifyExcept(directory.disk(), directory.findStorePath(), _ -> true);
   }
 
   private static Log openLog(DataDirectory directory, LogOptions options, long saltSeed) {
@@ -120,9 +124,15 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
   }
 
   private static StateStore openStore(
-      DataDirectory directory, StateStore.Factory stores, CompletableFuture<Log> openedLog)
+      DataDirectory directory,
+      StateStore.Factory stores,
+      CompletableFuture<Log> openedLog,
+      boolean opensStore)
       throws IOException {
     DiscardedStore discarded = DiscardedStore.readMarker(directory);
+    if (discarded == null && !opensStore) {
+      return new DiscardedStore(readAppliedState(directory, stores));
+    }
     if (discarded == null) {
       String path = directory.findOrCreateStorePath();
       AppliedState applied = stores.checkBeforeOpen(directory.disk(), path);

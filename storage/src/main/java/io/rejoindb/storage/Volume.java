@@ -82,7 +82,8 @@ public final class Volume implements ImageProvider, Closeable {
       StateStore.Factory stores,
       StorageOptions options,
       long saltSeed,
-      Executor openExecutor)
+      Executor openExecutor,
+      boolean opensStore)
       throws IOException {
     this.disk = disk;
     this.root = root;
@@ -91,7 +92,10 @@ public final class Volume implements ImageProvider, Closeable {
     this.openExecutor = openExecutor;
     this.nextSaltSeed = new AtomicLong(saltSeed);
     this.retention = new LogRetention(options);
-    this.data = root.openData(new ReplicaDataFormat());
+    this.data = root.openData(new ReplicaDataFormat(opensStore));
+    if (!opensStore) {
+      retention.pin(RECOVERY_PIN, LogIndex.ZERO);
+    }
   }
 
   /**
@@ -108,21 +112,28 @@ public final class Volume implements ImageProvider, Closeable {
       StorageOptions options,
       RandomGenerator random)
       throws IOException {
-    return open(disk, owner, stores, options, random, Runnable::run);
+    return open(disk, owner, stores, options, random, Runnable::run, /* opensStore= */ true);
   }
 
-  /** Opens the volume, and scans its log on {@code executor} while this thread opens the store. */
+  /**
+   * Opens the volume, and scans its log on {@code executor} while this thread opens the store.
+   *
+   * @param opensStore if false, the volume acts as after {@link #discardStore}, but keeps the
+   *     store's files until an image replaces them
+   */
   public static Volume open(
       Disk disk,
       VolumeOwner owner,
       StateStore.Factory stores,
       StorageOptions options,
       RandomGenerator random,
-      Executor executor)
+      Executor executor,
+      boolean opensStore)
       throws IOException {
     VolumeRoot root = VolumeRoot.open(disk, owner, options.log().blockSize());
     ImageExport.deleteCheckpoints(disk);
-    Volume volume = new Volume(disk, root, stores, options, random.nextLong(), executor);
+    Volume volume =
+        new Volume(disk, root, stores, options, random.nextLong(), executor, opensStore);
     try {
       volume.saveState(volume.getState().withNewGeneration(GenerationId.draw(random)));
     } catch (IOException failure) {
@@ -672,7 +683,8 @@ public final class Volume implements ImageProvider, Closeable {
   private OpenData openInstalledData(BooleanSupplier waitForSpace) throws IOException {
     while (true) {
       try {
-        return new ReplicaDataFormat().open(root.getIdentity().getDataDirectory());
+        return new ReplicaDataFormat(/* opensStore= */ true)
+            .open(root.getIdentity().getDataDirectory());
       } catch (DiskFullException full) {
         root.deleteReplacedData();
         if (!waitForSpace.getAsBoolean()) {
@@ -693,6 +705,12 @@ public final class Volume implements ImageProvider, Closeable {
   }
 
   private final class ReplicaDataFormat implements VolumeRoot.DataFormat<OpenData> {
+    private final boolean opensStore;
+
+    ReplicaDataFormat(boolean opensStore) {
+      this.opensStore = opensStore;
+    }
+
     @Override
     public void create(String path) throws IOException {
       DataDirectory directory = new DataDirectory(disk, path);
@@ -719,7 +737,8 @@ public final class Volume implements ImageProvider, Closeable {
           stores,
           options.log(),
           nextSaltSeed.incrementAndGet(),
-          openExecutor);
+          openExecutor,
+          opensStore);
     }
   }
 }

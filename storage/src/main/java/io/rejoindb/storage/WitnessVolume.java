@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.ReadErrors;
 import io.rejoindb.storage.identity.Identity;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRoot;
@@ -139,12 +140,14 @@ public final class WitnessVolume implements Closeable {
         return true;
       }
       damage = "it lacks saved states";
-    } catch (CorruptDataException corrupt) {
-      damage = corrupt.getMessage();
+    } catch (IOException failure) {
+      ReadErrors.throwUnlessDamage(failure);
+      damage = failure.getMessage();
     }
     LOGGER.error("Repairing the log from the states in memory: {}", damage);
     // Replacing every entry atomically starts a segment that refers to no other.
     appendStates(log.getRange().base().index().next(), states);
+    log.reclaimSpace(LogIndex.ZERO); // An unreadable file must not be recycled.
     return false;
   }
 

@@ -6,6 +6,7 @@ import static io.rejoindb.storage.Fixtures.fingerprintTree;
 import static io.rejoindb.storage.Fixtures.listSorted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.storage.disk.CorruptDataException;
@@ -161,6 +162,22 @@ class DamagedVolumeTest {
     subject.reopen();
 
     assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
+  }
+
+  /** Its first start sees the same as that of {@link #anUnreadableSegmentIsCorruption}. */
+  @Test
+  void aTemporarilyUnreadableSegmentGivesUpNothing() throws IOException {
+    appendEntries();
+    Path segment = listSegments().getLast();
+    byte[] contents = Files.readAllBytes(segment);
+    makeUnreadable(directory.relativize(segment).toString());
+    var _ = catchThrowable(subject::reopen);
+
+    Files.deleteIfExists(segment);
+    Files.write(segment, contents);
+    subject.reopen();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
   }
 
   @Test

@@ -68,7 +68,6 @@ class WitnessVolumeTest {
     }
   }
 
-  /** Damage to the last batch would look like a torn tail to the next start. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void verificationRepairsADamagedLog(boolean isLastBatch) throws IOException {

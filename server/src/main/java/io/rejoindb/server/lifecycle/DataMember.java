@@ -180,7 +180,7 @@ final class DataMember implements Member {
   }
 
   @Override
-  public OpenVolume openVolume(LocalDisk disk) throws IOException {
+  public OpenVolume openVolume(LocalDisk disk, boolean opensStore) throws IOException {
     VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), group, node.getName());
     Volume volume =
         Volume.open(
@@ -190,7 +190,8 @@ final class DataMember implements Member {
             StorageOptions.DEFAULT.withRetentionOfAtLeast(
                 node.getConfig().get(Settings.LOG_RETENTION)),
             node.getRandom(),
-            node.getBlockingExecutor());
+            node.getBlockingExecutor(),
+            opensStore);
     try {
       Gossip.validateGroupCount(disk, node.getConfig().getLayout());
       corruptLog = volume.readCorruptLog();
@@ -223,7 +224,7 @@ final class DataMember implements Member {
     newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmth();
     gossip.attachVolume(disk, node.getBlockingExecutor());
-    return new OpenStorage(storage);
+    return new OpenStorage(volume, storage);
   }
 
   @Override
@@ -337,11 +338,18 @@ final class DataMember implements Member {
   }
 
   private static final class OpenStorage implements OpenVolume {
+    private final Volume volume;
     private final ThreadedReplicaStorage storage;
     private boolean closed;
 
-    OpenStorage(ThreadedReplicaStorage storage) {
+    OpenStorage(Volume volume, ThreadedReplicaStorage storage) {
+      this.volume = volume;
       this.storage = storage;
+    }
+
+    @Override
+    public boolean hasStore() {
+      return volume.getLogSummary().hasStore();
     }
 
     @Override

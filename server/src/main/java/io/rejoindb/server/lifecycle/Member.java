@@ -24,10 +24,18 @@ interface Member extends MetricSources {
 
     /** Replaces the data by a later, restorable set-aside log. Only {@link #close} follows. */
     default void restoreLog() throws IOException {}
+
+    default boolean hasStore() {
+      return false;
+    }
   }
 
-  /** Opens a new generation on the volume, and starts the cores. */
-  OpenVolume openVolume(LocalDisk disk) throws IOException;
+  /**
+   * Opens a new generation on the volume, and starts the cores.
+   *
+   * @param opensStore false to leave the store closed, so that a snapshot replaces it
+   */
+  OpenVolume openVolume(LocalDisk disk, boolean opensStore) throws IOException;
 
   /** Returns the listeners, besides the peer port, without which the member must not start. */
   default List<PortListener> getRequiredListeners() {

@@ -17,6 +17,9 @@ sealed interface Signal {
   /** Close the volume, and open it again after a pause in which space may be freed. */
   record Reopen(String detail) implements Signal {}
 
+  /** Follow {@link ReadErrorRepair}. */
+  record ReadError(String detail) implements Signal {}
+
   /** Release the volume unmodified, and report it as refused. */
   record Refuse(String detail) implements Signal {}
 }

@@ -7,6 +7,7 @@ import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.volume.StorageListener;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.QuotaExceededException;
+import io.rejoindb.storage.disk.ReadErrors;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ record StorageEvents(Node node, Consumer<LogPosition> compactionListener)
       case ConfigException invalid ->
           node.getSignals()
               .raiseExit(ExitCode.INVALID_CONFIGURATION, String.valueOf(invalid.getMessage()));
+      case IOException error when ReadErrors.isReadError(error) ->
+          node.getSignals().raise(new Signal.ReadError(detail));
       case IOException _ -> node.getSignals().raiseExit(ExitCode.VOLUME_FAILED, detail);
       default -> node.getSignals().raiseFailure(failure);
     }

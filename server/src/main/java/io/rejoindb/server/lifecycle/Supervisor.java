@@ -43,6 +43,7 @@ final class Supervisor {
   private final Path directory;
   private final Listeners listeners;
   private final List<FileReloader> reloaders;
+  private final ReadErrorRepair readErrorRepair = new ReadErrorRepair();
 
   Supervisor(Node node, Member member) {
     this.node = node;
@@ -175,17 +176,18 @@ final class Supervisor {
 
   private Signal runOnVolume(LocalDisk disk) throws IOException, InterruptedException {
     node.setDiskFullReason(null);
-    try (Member.OpenVolume volume = member.openVolume(disk)) {
+    try (Member.OpenVolume volume = member.openVolume(disk, readErrorRepair.shouldOpenStore())) {
       Signal signal;
       boolean hasLeader;
       try {
         node.setState(Phase.RUNNING, "");
+        readErrorRepair.restartLeaderTimeout();
         while ((signal = pollSignal()) == null) {
           disk.checkAttached();
+          readErrorRepair.checkProgress(volume.hasStore(), hasLeader());
         }
         // Stopping the cores clears their views.
-        hasLeader =
-            node.getGroups().stream().allMatch(group -> node.getView(group).leader() != null);
+        hasLeader = hasLeader();
         handOverIfStopping(signal);
       } finally {
         node.getCoreHost().stopCores();
@@ -200,11 +202,18 @@ final class Supervisor {
       } else if (signal instanceof Signal.RestoreLog) {
         node.setState(Phase.STARTING, "copying the set-aside log");
         volume.restoreLog();
+      } else if (signal instanceof Signal.ReadError error) {
+        readErrorRepair.recordError(error.detail(), volume.hasStore(), hasLeader);
+        node.setState(Phase.STARTING, LifecycleEvent.VOLUME_UNREADABLE, error.detail());
       }
       return signal;
     } finally {
       signals.clearUnlessExit();
     }
+  }
+
+  private boolean hasLeader() {
+    return node.getGroups().stream().allMatch(group -> node.getView(group).leader() != null);
   }
 
   private void runRefused(String reason, @Nullable VolumeOwner owner) throws InterruptedException {

@@ -44,7 +44,7 @@ final class WitnessMember implements Member {
   }
 
   @Override
-  public OpenVolume openVolume(LocalDisk disk) throws IOException {
+  public OpenVolume openVolume(LocalDisk disk, boolean opensStore) throws IOException {
     List<GroupId> groups = supersededGroups.listOtherGroups();
     VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), null, node.getName());
     WitnessVolume volume =

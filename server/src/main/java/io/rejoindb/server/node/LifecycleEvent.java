@@ -16,6 +16,8 @@ public enum LifecycleEvent {
   LOG_NOT_OFFERED,
   /** The volume's data is corrupt. It is set aside and rebuilt from peers. */
   VOLUME_CORRUPT,
+  /** A read failed with EIO. The volume is opened again, and the second time gets a snapshot. */
+  VOLUME_UNREADABLE,
   VOLUME_FAILED,
   HISTORY_REPLACED,
   SUPERSEDED,

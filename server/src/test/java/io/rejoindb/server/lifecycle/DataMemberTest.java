@@ -58,7 +58,7 @@ class DataMemberTest {
         Socket socket = new Socket(node.getAddress().host(), node.getAddress().port())) {
       var output = new PrintStream(socket.getOutputStream(), true, UTF_8);
       var input = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-      try (var _ = member.openVolume(disk)) {
+      try (var _ = member.openVolume(disk, true)) {
         node.callCore(GROUP, DataMemberTest::createGroupOfOne).join();
         await().atMost(TIMEOUT).until(() -> node.getView(GROUP).isServing());
         output.print(
@@ -68,7 +68,7 @@ class DataMemberTest {
         node.getCoreHost().stopCores();
       }
 
-      try (var _ = member.openVolume(disk)) {
+      try (var _ = member.openVolume(disk, true)) {
         await()
             .atMost(TIMEOUT)
             .untilAsserted(() -> {

@@ -54,7 +54,7 @@ class SupervisorTest {
     }
 
     @Override
-    public OpenVolume openVolume(LocalDisk disk) {
+    public OpenVolume openVolume(LocalDisk disk, boolean opensStore) {
       if (openCount++ == 0) {
         new StorageEvents(node, _ -> {}).onDiskFullChanged("no space for the log");
       }

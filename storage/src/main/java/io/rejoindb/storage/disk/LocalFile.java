@@ -142,7 +142,9 @@ final class LocalFile implements DiskFile {
       if (descriptor == CLOSED) {
         throw new ClosedChannelException();
       }
-      return SystemCall.checkResult(function.call(descriptor, second, third, fourth), name);
+      long result = function.call(descriptor, second, third, fourth);
+      boolean isFailedRead = result < 0 && function == SystemCall.PREAD64;
+      return SystemCall.checkResult(result, isFailedRead ? ReadErrors.OPERATION_TEXT + name : name);
     } finally {
       descriptorLock.unlockRead(stamp);
     }

@@ -4,6 +4,7 @@ import io.rejoindb.storage.disk.Checksums;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFile;
 import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.disk.ReadErrors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,7 +53,12 @@ final class NewestSegmentFile implements Closeable {
     try (DiskFile file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.DIRECT_READ)) {
       long blockCount = Math.min(BLOCK_COUNT, file.size() / block.capacity());
       for (int i = 0; i < blockCount; i++) {
-        file.read(block.clear(), (long) i * block.capacity());
+        try {
+          file.read(block.clear(), (long) i * block.capacity());
+        } catch (IOException failure) {
+          ReadErrors.throwUnlessDamage(failure);
+          continue;
+        }
         EndMark mark = new EndMark(block.getLong(0), block.getLong(Long.BYTES));
         if (block.getInt(CHECKSUM_OFFSET) == computeChecksum() && mark.isAfter(latest)) {
           latest = mark;

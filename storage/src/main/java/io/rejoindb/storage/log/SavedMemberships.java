@@ -6,8 +6,8 @@ import io.rejoindb.consensus.codec.EntryCodec;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.ChecksummedFile;
-import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.storage.disk.ReadErrors;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ record SavedMemberships(MembershipIndex index, Segment nextSegment) {
   static @Nullable SavedMemberships readFile(Disk disk, String directory) throws IOException {
     try {
       return getFile(disk, directory).readValue(SavedMemberships::read);
-    } catch (CorruptDataException _) {
+    } catch (IOException failure) {
+      ReadErrors.throwUnlessDamage(failure);
       return null;
     }
   }

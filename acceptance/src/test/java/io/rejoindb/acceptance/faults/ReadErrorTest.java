@@ -1,0 +1,136 @@
+package io.rejoindb.acceptance.faults;
+
+import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
+import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.BackgroundLoad;
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.ReadFaults;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files whose reads fail with EIO, which the background checks find, under checked load. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReadErrorTest {
+  /** Large enough for RocksDB's blob files. */
+  private static final BulkRecords RECORDS = new BulkRecords(4, 256 << 10);
+
+  private static final String BLOB_PATTERN = ".*/data-1/store/.*\\.blob";
+  private static final String FIRST_SEGMENT_PATTERN = ".*/data-1/log/0*1-.*\\.log";
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  private ReadFaults faults;
+  private LocalCluster cluster;
+  private List<MemberName> members;
+  private BackgroundLoad load;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    faults = new ReadFaults(clusters.createDirectory());
+    Map<String, Object> settings = Map.of("records.scrub_interval", "1s");
+    cluster =
+        clusters.start(
+            clusters.create(Clusters.createLayout(1, 1), 0, settings, faults.createLauncher()));
+    RECORDS.writeAll(clusters.connect(cluster));
+    verifyReplicas(); // Flushes the stores.
+    members = listLeaderFirst(cluster);
+    load = clusters.startLoad(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BLOB_PATTERN, FIRST_SEGMENT_PATTERN + "|.*/newest-segment"})
+  void snapshotReplacesAnUnreadableFile(String pathPattern) throws Exception {
+    ServerProcess process = cluster.getProcess(members.getFirst());
+
+    failReads(process, pathPattern);
+
+    process.waitForEvent("VOLUME_UNREADABLE", TIMEOUT);
+    Conditions.waitUntil("an installed image", () -> process.readLog().contains("_INSTALLED "));
+    assertNothingLost();
+  }
+
+  @Test
+  void witnessRewritesAnUnreadableLog() throws Exception {
+    ServerProcess witness =
+        cluster.getAllProcesses().stream()
+            .filter(process -> !members.contains(process.getName()))
+            .findFirst()
+            .orElseThrow();
+
+    failReads(witness, FIRST_SEGMENT_PATTERN);
+
+    Conditions.waitUntil(
+        "a repair or an exit",
+        () -> witness.readLog().contains("Repairing the log") || !witness.isAlive());
+    assertThat(witness.stop()).isZero();
+    cluster.start(witness.getName());
+    assertNothingLost();
+  }
+
+  @Test
+  void temporaryErrorsOnAllReplicasCostNoData() throws Exception {
+    List<ServerProcess> processes = members.stream().map(cluster::getProcess).toList();
+    for (ServerProcess process : processes) {
+      process.expectExit();
+      process.pause();
+    }
+    for (ServerProcess process : processes) {
+      failReads(process, BLOB_PATTERN);
+    }
+
+    Conditions.waitUntil(
+        "an exit", () -> processes.stream().anyMatch(process -> !process.isAlive()));
+    cluster.kill(members);
+    faults.removeFaults();
+    cluster.start(members);
+
+    assertNothingLost();
+  }
+
+  /** The pause keeps {@code process} from deleting a listed file. */
+  private void failReads(ServerProcess process, String pathPattern)
+      throws IOException, InterruptedException {
+    process.pause();
+    List<Path> files =
+        Directories.listTree(process.getVolume()).stream()
+            .filter(file -> file.toString().matches(pathPattern))
+            .toList();
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      faults.failReads(file);
+    }
+    process.resume();
+  }
+
+  private void assertNothingLost() throws Exception {
+    cluster.waitUntilHealthy();
+    RECORDS.assertIntact(clusters.connect(cluster));
+    load.verify();
+    verifyReplicas();
+    assertThat(cluster.getAllProcesses())
+        .allSatisfy(
+            process -> assertThat(process.getVolume().resolve("set-aside-1")).doesNotExist());
+  }
+
+  private void verifyReplicas() throws IOException, InterruptedException {
+    Cli.assertSucceeds(
+        "verify", "--config", cluster.getConfig().getFile(), "--request-timeout", "30s");
+  }
+}
