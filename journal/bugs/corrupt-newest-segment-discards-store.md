@@ -14,7 +14,7 @@ A related mistake was found by reading: a member that had partly caught up hid i
 
 **Cost.** Free space for a copy of the store. A start that finds a corrupt log reads its newest segment again.
 
-**What remains.** Nothing is restored if the store lacks a corrupt entry, if the newest segment is missing or truncated, or if the store ends in an earlier segment. The data stays in `set-aside-N`.
+**What remains.** Nothing is restored if the store lacks a corrupt entry before the last intact one, or if the newest segment is missing or truncated. The data stays in `set-aside-N`.
 
 **Tests.** `LastSurvivorTest.keepsItsStoreWhenTheLogCannotBeOpened`, `RecoverySourceTest.restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment`, and in `RecoveryOperationsTest`
 `namesTheSetAsideDataOfAGroupWithoutALog` and `refusesACorruptLogOfUnknownLengthUnlessTheSourceHasReadmittedItsMember`.

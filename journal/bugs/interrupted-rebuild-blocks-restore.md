@@ -9,9 +9,11 @@ After one by log it advised `--lost-member`, which lost 900 of 1,200 acknowledge
 
 **Fix.** Both also accept a volume of the same history whose log ends before the set-aside one. The member must still know no leader, and afterwards matches no membership.
 
+Two related mistakes were found by reading. Data that a member set aside while it had a leader was not recorded as restorable, and any installed snapshot ended the record.
+Such data is now recorded, and the restore verifies it. The record lasts while the member's log is behind it in the same history.
+
 **Cost.** The copy replaces the partly rebuilt data.
 
-**What remains.** Data that a running member sets aside while it has a leader is not recorded as restorable. An installed snapshot ends the record, even if it is earlier than the set-aside log. Both are from reading.
-
 **Tests.** `RecoverySourceTest.restoresTheLogAfterAnInterruptedRebuild` and `RecoveryOperationsTest.restoresTheLaterSetAsideLogOfAMemberWhoseRebuildWasInterrupted`.
+`RecoverySourceTest.restoresAWholeLogThatWasSetAsideWithALeader` and `restoresTheLogOnlyOverAnEarlierSnapshot` cover the related mistakes.
 `RecoverySourceTest.doesNotRestoreTheLogOverAnEqualOrLaterOne` replaces a test that required the bug.

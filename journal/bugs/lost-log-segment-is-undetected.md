@@ -6,19 +6,30 @@
 acknowledged writes.
 
 **Cause.** Only a segment's successor lists it. An empty or zeroed file looked like a spare, and a missing one like a log that ends earlier.
+So did zeros from some batch to the end of the segment, and any damage to the last batch.
 
-**Fix.** After a segment's first batch is synced, and before that append returns, the log overwrites `newest-segment` with the segment's number. A
-scan that finds no readable segment with at least that number reports corruption. The number is only a lower bound, so a torn write of the file,
-or a volume of an earlier build, is harmless, and no format version changes. Witnesses use the same log.
+**Fix.** After each batch is synced, and before its append returns, the log syncs an end mark in `newest-segment`: the segment's number and the offset. Opening does the same for the batches that it finds.
+A scan that ends before the mark reports corruption. Witnesses use the same log. If the newest segment keeps an intact batch, `force-recover` can restore what remains.
 
+The mark is a lower bound, so an intact volume raises no alarm, and no format version changes:
+
+- A torn batch has no mark, because the mark follows its sync.
+- A torn mark fails its checksum, and the previous one, in another block, counts.
+- Replacing a suffix starts a segment with a higher number, so the mark never has to decrease.
+- An earlier build leaves the mark outdated or missing.
+
+**Earlier attempts.** The first fix recorded only the segment's number, once per segment, and missed a zeroed tail.
 Naming the predecessor in the spare was rejected: the spare is prepared on another thread, and truncation and compaction remove predecessors, so
-intact volumes could look corrupt. Replacing the file by a rename needs two syncs and free space.
+intact volumes could look corrupt. A mark that shares the batch's sync can be durable before the batch, which is a false alarm after a power loss.
+A mark that is synced later misses the writes before a power loss.
 
-**What remains.** Zeros from some batch to the end of a segment look like a log that ends there. Telling them apart needs a second synced write for
-every batch. It acts as a rollback, which the group tolerates on two of five volumes.
-`DamagedVolumeTest.zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption`, expected to fail, shows it.
+**Limit.** If the mark is lost or rolled back together with the tail, as on a disk that ignores syncs, every byte equals that of an intact earlier volume. No local check can notice that.
+It is a rollback, which the group tolerates on two of five volumes.
 
-**Cost.** One more small write and sync for each segment, that is for every 1 to 32 MiB of log, and at each replacement of a suffix.
+**Cost.** Every batch takes a second write of 4 KiB and a second sync, in series, and a log keeps one more file open. COST
+A file-by-file copy of a running member's volume now usually counts as corrupt instead of rolled back.
 
-**Tests.** `DamagedVolumeTest.aLostNewestSegmentIsCorruption` and `aLogOfAnEarlierBuildOpensAndDetectsALossFromThenOn`.
-`LogTest.aTornReplacementLeavesTheOldSuffixWhole` damages a batch after its append has returned, so it now also restores `newest-segment`, as a real tear leaves it.
+**Tests.** In `DamagedVolumeTest`: `aLostNewestSegmentIsCorruption`, `zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption` and `aLogOfAnEarlierBuildOpensAndDetectsALossFromThenOn`.
+`LogTest` covers torn and outdated marks, and `VolumeCrashTest` power losses.
+`LogTest.aTornReplacementLeavesTheOldSuffixWhole` and `damageAnywhereInTheLastBatchIsATornTail` damage a batch after its append has returned, so they now also restore `newest-segment`, as a real tear leaves it.
+`ImageTest.aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled` deletes that file, to still reach the check that it tests.
