@@ -164,7 +164,7 @@ enum Mutation {
             String empty = root.getStagingDirectory();
             disk.deleteRecursively(empty);
             disk.createDirectory(empty);
-            new ReplicaDataFormat().create(empty);
+            new ReplicaDataFormat(true).create(empty);
             disk.syncDirectory(empty);
             disk.syncDirectory(Disk.ROOT);
             root.switchToStagedData();
