@@ -57,9 +57,9 @@ public final class DonorVolume implements ImageProvider {
     return new DonorVolume(identity, directory, stores, log, DataDirectory.summarize(log, applied));
   }
 
-  /** Returns null unless the data on {@code disk} has replaced corrupt data. */
-  public static @Nullable CorruptLog readCorruptLog(Disk disk) throws IOException {
-    return CorruptLog.readRecord(disk, readIdentity(disk));
+  /** Returns null unless {@code log}, which is on {@code disk}, has replaced corrupt data. */
+  public static @Nullable CorruptLog readCorruptLog(Disk disk, OfferedLog log) throws IOException {
+    return CorruptLog.readRecord(disk, readIdentity(disk), log.range().getLastPosition());
   }
 
   static Identity readIdentity(Disk disk) throws IOException {

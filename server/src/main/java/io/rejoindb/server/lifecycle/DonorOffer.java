@@ -61,7 +61,7 @@ final class DonorOffer implements ImageProvider {
     this.directory = directory;
     try (LocalDisk disk = LocalDisk.lock(directory)) {
       this.log = OfferedLog.read(disk, StorageOptions.DEFAULT);
-      this.corruptLog = DonorVolume.readCorruptLog(disk);
+      this.corruptLog = DonorVolume.readCorruptLog(disk, log);
     }
     if (log.state().history() == null) {
       // An offer of the empty log would hide a set-aside one from force-recover.
