@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestRouter<E extends RequestRouter.Exchange>
     implements RecordPipeline.Listener {
   private static final long RESUBMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final Reply SHUTDOWN_ERROR =
+  public static final Reply SHUTDOWN_ERROR =
       Reply.error("NOTAPPLIED this replica is shutting down");
   private static final Reply SHUTDOWN_UNKNOWN_ERROR =
       Reply.error("UNKNOWNOUTCOME this replica shut down before the write committed");

@@ -56,7 +56,7 @@ public final class RequestSequence {
     hasIndependentWrites = areIndependent;
   }
 
-  /** Appends {@code request}, once, before it is first submitted. Returns its number. */
+  /** Appends {@code request}, which has never been submitted, and returns its new number. */
   public long addRequest(Request request) {
     request.attach(
         this,

@@ -38,6 +38,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final ReplyWriter writer;
   private final FlowControl flowControl;
   private final PipelineRefusal pipelineRefusal;
+  private final ResendBarrier resendBarrier;
   private final StallMonitor stallMonitor;
   private final BulkDetector bulkDetector;
   private final LoopSelector loopSelector;
@@ -72,11 +73,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     client = new ClientState(id, context, String.valueOf(channel.remoteAddress()));
     input = new InputQueue(client.memory.input());
     channel.config().setRecvByteBufAllocator(input);
+    resendBarrier = new ResendBarrier(channel, client, this::advance);
     reader =
         new RequestReader(
             client,
             input,
-            new CommandInterpreter(client, this::hasUnfinishedRequests),
+            new CommandInterpreter(client, this::hasUnfinishedRequests, resendBarrier),
             this::onMemoryAvailable);
     output = new OutputQueue(channel, client.memory.output(), reader::hasInput, this::onSent);
     pipelineRefusal = new PipelineRefusal(channel, client, reader, this::advance);
@@ -167,7 +169,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       // The caller is a task that serves other connections too.
       channel.pipeline().fireExceptionCaught(failure);
     }
-    return !writer.isBlocked();
+    return !writer.isBlocked() || resendBarrier.blocksWriter(writer);
   }
 
   @Override
@@ -237,9 +239,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private void endRequests() {
     hasEndedRequests = true;
     client.isQuitting = true;
-    router.close();
+    closeRouter();
     client.sequence.endRefusal();
     advance();
+  }
+
+  private void closeRouter() {
+    resendBarrier.refuseExchanges();
+    router.close();
   }
 
   void onLeaderChanged() {
@@ -360,14 +367,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       router.routeHeldRequests();
       client.hasForwardedRequest |= router.hasForwardedRequests();
       writer.encodeReadyReplies(loop.getMetrics());
-    } while (readRequests());
+    } while (readRequests() || resendBarrier.tryReleaseExchanges(router, canDecodeInput()));
     Exchange unansweredRequest = pipelineRefusal.findUnansweredRequest();
     if (unansweredRequest != null && writer.isNext(unansweredRequest)) {
-      router.close();
+      closeRouter();
       writer.discardReplies();
     }
     router.flush();
     output.flush();
+  }
+
+  /** Input that {@link #readRequests} has left waits for the replies of earlier exchanges. */
+  private boolean canDecodeInput() {
+    return !client.isQuitting && !hasInputEnded && !reader.hasInput();
   }
 
   private void finishPasses() {
@@ -456,7 +468,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       if (context.mirror().offerRequest(exchange.getRequest(), lastProgressNanos)) {
         loop.getMetrics().addCount(FrontendCounter.REQUESTS_MIRRORED, 1);
       }
-      router.addExchange(exchange);
+      if (!resendBarrier.tryHoldExchange(exchange)) {
+        router.addExchange(exchange);
+      }
     } else if (!exchange.isOrdered()) {
       startFutureReply(exchange);
     }
@@ -501,6 +515,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     return client.role != null
         && !client.isQuitting
         && !pipelineRefusal.isActive()
+        && !resendBarrier.isActive()
         && !router.isRefusing();
   }
 
@@ -535,7 +550,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     isClosed = true;
     context.diagnostics().clientsById.remove(client.id);
     if (!isMoving) {
-      router.close();
+      closeRouter();
       loop.removeConnection(this);
     }
     reader.discardInput();

@@ -28,13 +28,16 @@ final class CommandInterpreter {
   private final ClientState client;
   private final Topology topology;
   private final BooleanSupplier hasUnfinishedRequests;
+  private final ResendBarrier resendBarrier;
 
   // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
   private byte[] lastName = new byte[0];
   private @Nullable Command lastCommand;
   private int lastCommandIndex;
 
-  CommandInterpreter(ClientState client, BooleanSupplier hasUnfinishedRequests) {
+  CommandInterpreter(
+      ClientState client, BooleanSupplier hasUnfinishedRequests, ResendBarrier resendBarrier) {
+    this.resendBarrier = resendBarrier;
     this.hasUnfinishedRequests = hasUnfinishedRequests;
     this.client = client;
     this.topology = client.context.topology();
@@ -254,7 +257,8 @@ final class CommandInterpreter {
     }
     if (slot == Request.NO_SLOT
         || topology.acceptsSlot(slot)
-        || client.selfRedirects.hasPendingResend(slot)) {
+        || client.selfRedirects.hasPendingResend(slot)
+        || (resendBarrier.isActive() && topology.hasOwnedSlot(slot))) {
       return null;
     }
     // Only the router knows whether an earlier write to a slot that has just left was refused.

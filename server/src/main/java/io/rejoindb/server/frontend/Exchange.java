@@ -6,6 +6,7 @@ import io.rejoindb.records.memory.Reservation;
 import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.RequestRouter;
+import io.rejoindb.records.serving.RequestSequence;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
@@ -105,7 +106,7 @@ final class Exchange implements RequestRouter.Exchange {
     client.recordCommand(commandIndex, nowNanos);
     reservation = commandReservation;
     if (request != null) {
-      sequenceNumber = client.sequence.addRequest(request);
+      appendToSequence(client.sequence);
     } else if (replyMapper != null) {
       reply = replyMapper.mapReply(Reply.array(), this::reserveLocalReply);
       replyMapper = null;
@@ -113,6 +114,11 @@ final class Exchange implements RequestRouter.Exchange {
       sequenceNumber = isRefusal ? client.sequence.addRefusal(reply) : 0;
       reply = reserveLocalReply(reply);
     }
+  }
+
+  /** Gives the request the next number of {@code sequence}. */
+  void appendToSequence(RequestSequence sequence) {
+    sequenceNumber = sequence.addRequest(getRequest());
   }
 
   /** Frees the memory of the command and its reply. */
@@ -226,10 +232,7 @@ final class Exchange implements RequestRouter.Exchange {
     return arrivalNanos;
   }
 
-  /**
-   * Returns the number in the connection's {@link io.rejoindb.records.RequestSequence}, or 0 if it
-   * has none.
-   */
+  /** Returns the number in the connection's {@link RequestSequence}, or 0 if it has none. */
   long getSequenceNumber() {
     return sequenceNumber;
   }

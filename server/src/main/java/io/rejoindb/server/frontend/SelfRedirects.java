@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * which reorders them. So a request that would pass an unread error gets {@code ASK} to this
  * replica. From version 6.2 on, the library resends it on the same connection behind {@code
  * ASKING}, and has then read all earlier replies. A request that would pass one that has yet to be
- * resent gets {@code ASK} too.
+ * resent waits in {@link ResendBarrier}, or else gets {@code ASK} too.
  */
 final class SelfRedirects {
   private static final Pattern VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})\\..*");
@@ -43,6 +43,9 @@ final class SelfRedirects {
 
   /** The number of resends that must arrive before {@link #deadlineNanos}. */
   private int dueResendCount;
+
+  /** The arrival time of the last request that got {@code ASK}. */
+  private long redirectedArrivalNanos;
 
   private long deadlineNanos;
   private boolean hasTimedOut;
@@ -82,6 +85,21 @@ final class SelfRedirects {
     return pendingResends.containsSlot(slot);
   }
 
+  boolean hasPendingResends() {
+    return pendingResends.getCount() > 0;
+  }
+
+  /**
+   * Returns whether {@code exchange} should wait for the pending resends. It should not if it is
+   * behind a refusal, or arrived together with a redirected request, whose resend may depend on its
+   * reply.
+   */
+  boolean shouldAwaitResends(Exchange exchange) {
+    return isBlocked(exchange)
+        && !client.sequence.hasOpenRefusal()
+        && exchange.getArrivalNanos() != redirectedArrivalNanos;
+  }
+
   /**
    * Returns the {@code ASK} for a request that would pass an unread error, or null. With it, this
    * object stops the later requests, and the sequence forgets that error.
@@ -109,19 +127,18 @@ final class SelfRedirects {
   /** Returns the reply for a request that must not be executed before a resend, or null. */
   @Nullable Reply continueRedirection(Exchange exchange) {
     Request request = exchange.getRequest();
-    if (!areAllSlotsBlocked && (exchange.isResent() || !pendingResends.blocksRequest(request))) {
+    if (!isBlocked(exchange)) {
       return null;
     }
     if (dueResendCount > 0 && getNanos() - deadlineNanos >= 0) {
       abandonResends();
       return null;
     }
-    if (request.isWatchedTransaction()) {
-      // The library would resend it without its WATCH.
-      return Reply.NULL_ARRAY;
-    }
     int slot = request.getOrderingSlot();
-    if (areAllSlotsBlocked && !hasPendingResend(slot) && !client.sequence.refusesAllWrites()) {
+    if (areAllSlotsBlocked
+        && !request.isWatchedTransaction()
+        && !hasPendingResend(slot)
+        && !client.sequence.refusesAllWrites()) {
       // This resend also proves that the client has read a redirection of its slot.
       client.sequence.clearUnreadRefusal(slot);
     }
@@ -155,7 +172,18 @@ final class SelfRedirects {
         : requireNonNullElse(sequence.findLastRedirection(slot), createMoved(slot));
   }
 
-  private Reply redirectRequest(Exchange exchange) {
+  private boolean isBlocked(Exchange exchange) {
+    return areAllSlotsBlocked
+        || (!exchange.isResent() && pendingResends.blocksRequest(exchange.getRequest()));
+  }
+
+  /** Returns the reply for {@code exchange}, which is not executed, and expects its resend. */
+  Reply redirectRequest(Exchange exchange) {
+    if (exchange.getRequest().isWatchedTransaction()) {
+      // The library would resend it without its WATCH.
+      return Reply.NULL_ARRAY;
+    }
+    redirectedArrivalNanos = exchange.getArrivalNanos();
     exchange.markRedirectedToSelf();
     pendingResends.addRequest(exchange.getRequest());
     return Errors.convertToAsk(

@@ -349,9 +349,6 @@ class PipelineRefusalTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each request that arrives before a pending resend becomes a pending resend",
-      withExceptions = AssertionError.class)
   void selfRedirectionOfIoredisEndsUnderContinuousRequests() throws IOException {
     redirectIoredisWriteAndAcquireSlot();
     List<String> replies = client.callAll("INCR a");
@@ -363,6 +360,56 @@ class PipelineRefusalTest extends FrontendTestBase {
 
     // The last new request must be executed, and after every resend.
     assertThat(replies.getFirst()).isEqualTo(String.valueOf(resendCount + 1));
+  }
+
+  @Test
+  void resentReadOfIoredisRunsAheadOfAWriteThatArrivedEarlier() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+    assertThat(client.call("GET a")).startsWith("-ASK");
+
+    assertThat(client.callAll("INCR a", "INCR b", "ASKING", "GET a", "GET a"))
+        .containsExactly("1", "1", "OK", "nil", "1");
+  }
+
+  @Test
+  void writeOfIoredisDoesNotPassAResendOfUnknownOutcome() throws IOException {
+    sendWriteAheadOfUncommittedResend();
+
+    server.replica.stopServing(ProposalCallback::onOutcomeUnknown);
+    server.replica.startServing();
+
+    // ASK follows if this thread has paused for the timeout of the barrier.
+    assertThat(client.receive()).matches("-(NOTAPPLIED|ASK) .*");
+    assertThat(server.connect().call("GET a")).isEqualTo("nil");
+  }
+
+  @Test
+  void writeOfIoredisDoesNotReachTheNewLeaderAheadOfAResend() throws IOException {
+    sendWriteAheadOfUncommittedResend();
+
+    server.replica.stopServing(ProposalCallback::onNotApplied);
+    server.setLeader("orders-0-1");
+
+    assertThat(listCodes(client.receive(3))).containsExactly("-ASK", "OK", "-MOVED");
+  }
+
+  @Test
+  void drainAnswersTheAskingBehindAWriteThatAwaitsAResend() throws IOException {
+    sendWriteAheadOfUncommittedResend();
+
+    server.frontend.drain(Duration.ZERO);
+
+    assertThat(listCodes(client.receive(3))).endsWith("OK", "-UNKNOWNOUTCOME");
+  }
+
+  @Test
+  void requestsOfIoredisThatFillTheQueueAheadOfAResendGetAsk() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+    assertThat(client.call("INCR a")).startsWith("-ASK");
+
+    var replies = client.callAll(Collections.nCopies(5_000, "INCR a").toArray(String[]::new));
+
+    assertThat(listCodes(replies)).containsOnly("-ASK");
   }
 
   @Test
@@ -485,6 +532,14 @@ class PipelineRefusalTest extends FrontendTestBase {
   private void redirectIoredisWriteAndAcquireSlot() throws IOException {
     redirectIoredisWriteToOtherGroup();
     acquireAllSlots();
+  }
+
+  private void sendWriteAheadOfUncommittedResend() throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+    assertThat(client.call("SET a 1")).startsWith("-ASK");
+    server.replica.stopCommitting();
+    client.send("SET a 2", "ASKING", "SET a 1");
+    await().until(server.replica::hasUncommittedProposal);
   }
 
   private void refuseRedisPyAndBecomeLeader(String... writes) throws IOException {
