@@ -93,7 +93,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     stallMonitor = new StallMonitor(client, reader, writer, output);
     flowControl = new FlowControl(channel, client, reader, writer);
     forwarding = new ForwardingClient(client, this::abort);
-    gracefulClose = new GracefulClose(channel, context.options().stallTimeout());
+    gracefulClose = new GracefulClose(channel, context.options().getCloseTimeout());
     router = createRouter();
     loopSelector = new LoopSelector(context.loops(), id, bulkDetector, this::mayMove);
   }

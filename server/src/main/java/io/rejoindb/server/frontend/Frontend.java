@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -56,6 +57,7 @@ public final class Frontend {
   private final EventLoop coreLoop;
   private final Consumer<Channel> tlsInitializer;
   private final TrafficWindow trafficWindow;
+  private final AtomicLong drainCheckCount = new AtomicLong();
 
   // Confined to the core's event loop.
   private @Nullable Channel listener;
@@ -213,6 +215,14 @@ public final class Frontend {
     return drained;
   }
 
+  /**
+   * Returns how often {@link #drain} has checked an open connection after its timeout. The count
+   * stops rising when all connections are closed, or the event loops of the others hang.
+   */
+  public long getDrainCheckCount() {
+    return drainCheckCount.get();
+  }
+
   /** Closes the connections whose password has been removed. Any thread may call it. */
   public void closeRevokedConnections() {
     coreLoop.execute(() -> loops.executeForEach(ClientConnection::closeIfRevoked));
@@ -340,7 +350,16 @@ public final class Frontend {
     if (!isOverdue) {
       loops.executeForEach(connection -> connection.closeIfIdleFor(DRAIN_IDLE_NANOS));
     } else {
-      loops.executeForEach(connection -> connection.closeAfterPipeline(DRAIN_IDLE_NANOS));
+      boolean awaitsPipelines =
+          getNanos() - deadlineNanos < context.options().getCloseTimeout().toNanos();
+      loops.executeForEach(connection -> {
+        drainCheckCount.incrementAndGet();
+        if (awaitsPipelines) {
+          connection.closeAfterPipeline(DRAIN_IDLE_NANOS);
+        } else {
+          connection.closeWithErrors();
+        }
+      });
     }
     coreLoop.schedule(
         () -> continueDrain(deadlineNanos, drained), DRAIN_POLL_MILLIS, TimeUnit.MILLISECONDS);

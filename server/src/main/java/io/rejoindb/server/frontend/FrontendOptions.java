@@ -20,6 +20,13 @@ public record FrontendOptions(
     int maxConnectionCount,
     long memoryBudgetBytes,
     int workerLoopCount) {
+  private static final int STALL_TIMEOUTS_PER_CLOSE_TIMEOUT = 6;
+
+  /** Returns how long a close waits for the end of a pipeline, or for a client that has stalled. */
+  Duration getCloseTimeout() {
+    return stallTimeout.multipliedBy(STALL_TIMEOUTS_PER_CLOSE_TIMEOUT);
+  }
+
   static FrontendOptions createDefault() {
     return createDefault(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
   }

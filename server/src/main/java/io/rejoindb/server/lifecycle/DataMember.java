@@ -72,6 +72,7 @@ import org.jspecify.annotations.Nullable;
  * A data replica: wires its core to the volume, the record service, client connections and gossip.
  */
 final class DataMember implements Member {
+  private static final Duration HUNG_DRAIN_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration GOSSIP_CLOSE_TIMEOUT = Duration.ofMillis(500);
 
   private final Node node;
@@ -304,10 +305,16 @@ final class DataMember implements Member {
   }
 
   @Override
-  public void drainClients(Duration timeout, Duration deliveryTimeout) {
+  public void drainClients(Duration timeout, boolean isPlannedStop) {
     if (!drained) {
       drained = true;
-      awaitIgnoringFailure(frontend.drain(timeout), timeout.plus(deliveryTimeout));
+      CompletableFuture<Boolean> drain = frontend.drain(timeout);
+      Duration interval = timeout.plus(isPlannedStop ? HUNG_DRAIN_TIMEOUT : timeout);
+      long checkCount;
+      do {
+        checkCount = frontend.getDrainCheckCount();
+        awaitIgnoringFailure(drain.copy(), interval);
+      } while (isPlannedStop && !drain.isDone() && frontend.getDrainCheckCount() != checkCount);
       awaitIgnoringFailure(gossip.close(), GOSSIP_CLOSE_TIMEOUT);
     }
   }

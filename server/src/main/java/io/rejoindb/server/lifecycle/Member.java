@@ -55,8 +55,8 @@ interface Member extends MetricSources {
 
   /**
    * Answers what is in flight, and redirects clients until they have left or the timeout ends. It
-   * then waits up to {@code deliveryTimeout} for clients that are still receiving replies. Only the
-   * first call has an effect.
+   * then waits for clients that are still receiving replies: without a limit if {@code
+   * isPlannedStop}, and otherwise for another {@code timeout}. Only the first call has an effect.
    */
-  default void drainClients(Duration timeout, Duration deliveryTimeout) {}
+  default void drainClients(Duration timeout, boolean isPlannedStop) {}
 }

@@ -31,10 +31,6 @@ final class Supervisor {
 
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
-
-  /** How much longer a stop waits for clients that are still receiving the replies of writes. */
-  private static final Duration REPLY_DELIVERY_TIMEOUT = Duration.ofSeconds(60);
-
   private static final Duration FAILURE_DRAIN_TIMEOUT = Duration.ofMillis(200);
 
   private final Node node;
@@ -93,7 +89,7 @@ final class Supervisor {
       return new Signal.Exit(ExitCode.VOLUME_FAILED, describeFailure(failure));
     } finally {
       node.getCoreHost().stopCores();
-      member.drainClients(FAILURE_DRAIN_TIMEOUT, FAILURE_DRAIN_TIMEOUT);
+      member.drainClients(FAILURE_DRAIN_TIMEOUT, /* isPlannedStop= */ false);
       listeners.close();
     }
   }
@@ -253,7 +249,7 @@ final class Supervisor {
     }
     signals.setDrainingClients(true);
     try {
-      member.drainClients(DRAIN_TIMEOUT, REPLY_DELIVERY_TIMEOUT);
+      member.drainClients(DRAIN_TIMEOUT, /* isPlannedStop= */ true);
     } finally {
       signals.setDrainingClients(false);
     }

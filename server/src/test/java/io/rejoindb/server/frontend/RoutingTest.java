@@ -196,6 +196,27 @@ class RoutingTest extends FrontendTestBase {
   }
 
   @Test
+  void drainEndsAPipelineOfRedisPyAtTheCloseTimeout() throws IOException {
+    startLeaderWithStallTimeout(Duration.ofMillis(200));
+    client.callAll("CLIENT SETINFO LIB-NAME redis-py", "INCR b");
+    client.sendRaw("SET b ");
+
+    var drained = server.frontend.drain(Duration.ZERO);
+
+    await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(Duration.ofSeconds(30))
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> {
+          if (!drained.isDone()) {
+            client.sendRaw("x");
+          }
+          return drained.isDone();
+        });
+  }
+
+  @Test
   void drainEndsIfAClientDoesNotReadTheReplyOfItsWrite() throws IOException {
     sendWriteBehindALargeReply();
 
@@ -216,13 +237,32 @@ class RoutingTest extends FrontendTestBase {
     assertThat(client.receive(2).getLast()).isEqualTo("1");
   }
 
+  @Test
+  void drainWaitsForAClientThatPausesForLongerThanTheStallTimeout() throws IOException {
+    sendWriteBehindALargeReply(Duration.ofSeconds(2));
+    RespSocket observer = server.connect();
+    await().pollInSameThread().until(() -> observer.call("EXISTS c").equals("1"));
+
+    server.frontend.drain(Duration.ZERO);
+    server.waitOnCoreLoop(3);
+
+    assertThat(client.receive(2).getLast()).isEqualTo("1");
+  }
+
   private void sendWriteBehindALargeReply() throws IOException {
-    Duration minute = Duration.ofMinutes(1);
-    startServer(
-        new FrontendOptions(minute, minute, Duration.ofMillis(200), 10, 64 << 20, 1), false);
-    server.replica.startServing();
+    sendWriteBehindALargeReply(Duration.ofMillis(200));
+  }
+
+  private void sendWriteBehindALargeReply(Duration stallTimeout) throws IOException {
+    startLeaderWithStallTimeout(stallTimeout);
     client.call("SET b " + "x".repeat(8 << 20));
     client.send("GET b", "INCR c");
+  }
+
+  private void startLeaderWithStallTimeout(Duration stallTimeout) throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(new FrontendOptions(minute, minute, stallTimeout, 10, 64 << 20, 1), false);
+    server.replica.startServing();
   }
 
   @Test
