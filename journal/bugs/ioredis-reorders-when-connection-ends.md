@@ -9,7 +9,7 @@ The [`MOVED` to the own address](ioredis-reorders-pipeline-after-close.md) still
 A transaction got the close instead, which hit the other callers of the connection.
 
 **Fix.** The connection stays. `SelfRedirects` answers with `ASK` to the own address, and the library resends the command or transaction behind `ASKING`. That proves that it has read the earlier error.
-Until all resends of a slot have arrived, its later commands get `ASK` too. A client that does not resend within 2 s is closed as before.
+Until all resends of a slot have arrived, its later commands [wait](ioredis-ask-chain-ends-process.md) or get `ASK` too. A client that does not resend within 2 s is closed as before.
 
 - A watched `EXEC` gets no `ASK`, because the library would resend it without its `WATCH`.
 - An `ASK` behind a new refusal becomes `NOTAPPLIED`, so that the resend does not pass the refusal.
@@ -20,9 +20,9 @@ Until all resends of a slot have arrived, its later commands get `ASK` too. A cl
 **What remains.** Calls that are issued one by one, without waiting, can be reordered at any redirection: the library sends a later one to the new owner while an earlier one is still at the former.
 That hit 4 to 10 batches in 14 moves, and 7 on ad7e6fde. The server sees only the order of arrival. A lost connection still reorders too.
 
-**Cost.** A stopped command takes a second round trip. That lasts until no resend of its slot is in transit, and the counts per slot are outside the memory budget.
+**Cost.** A stopped command takes a second round trip. The counts per slot are outside the memory budget.
 ioredis does not handle the failure of its `ASKING`. If the connection breaks in that time, Node.js reports an unhandled rejection, which by default ends the process.
-On a busy slot, that time is seconds, and [a leader's kill showed it on a cluster](ioredis-ask-chain-ends-process.md).
+On a busy slot, that time was seconds, until [a later fix](ioredis-ask-chain-ends-process.md).
 
 **Test.** The tests of `PipelineRefusalTest` with ioredis in their names. The reproductions had no wrong batch. Nor had `pipeline()` of up to 1,000 commands, `multi()` or concurrent calls,
 in moves and leader transfers, with and without TLS.

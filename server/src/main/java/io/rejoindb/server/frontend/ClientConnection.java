@@ -230,6 +230,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private void abort() {
     if (!isClosed) {
       loop.getMetrics().addCount(FrontendCounter.CONNECTIONS_ABORTED, 1);
+      resendBarrier.refuseExchanges();
       writer.discardFromFirstUnanswered();
       endRequests();
     }

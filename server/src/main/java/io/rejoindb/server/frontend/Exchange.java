@@ -44,6 +44,7 @@ final class Exchange implements RequestRouter.Exchange {
   private boolean isInTransaction;
   private boolean isRedirectedToSelf;
   private boolean isResent;
+  private boolean precedesResend;
   private boolean isOrdered = true;
   private long sequenceNumber;
   private int commandIndex = CommandStatistics.UNKNOWN_INDEX;
@@ -222,6 +223,15 @@ final class Exchange implements RequestRouter.Exchange {
   /** Returns whether the command answers an {@code ASK} of {@link SelfRedirects}. */
   boolean isResent() {
     return isResent;
+  }
+
+  void setPrecedesResend(boolean isAheadOfResend) {
+    precedesResend = isAheadOfResend;
+  }
+
+  /** Returns whether a close before this reply would drop that of an executed resend. */
+  boolean precedesResend() {
+    return precedesResend;
   }
 
   int getCommandIndex() {

@@ -1,7 +1,11 @@
 package io.rejoindb.server.frontend;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.records.serving.Request;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Counts the requests of a connection that got {@code ASK} from {@link SelfRedirects}. */
@@ -14,6 +18,10 @@ final class PendingResends {
   }
 
   private Map<Key, Integer> countByKey = new HashMap<>();
+
+  /** The time of the last resend of each key, or else that of its first encoded {@code ASK}. */
+  private Map<Key, Long> progressNanosByKey = new HashMap<>();
+
   private int totalCount;
 
   int getCount() {
@@ -25,22 +33,39 @@ final class PendingResends {
     totalCount++;
   }
 
+  void recordSentRedirection(Request request, long nowNanos) {
+    progressNanosByKey.putIfAbsent(new Key(request), nowNanos);
+  }
+
   /** Removes one request with the slot and kind of {@code request}, or returns false. */
-  boolean tryRemove(Request request) {
+  boolean tryRemove(Request request, long nowNanos) {
     Key key = new Key(request);
     if (!countByKey.containsKey(key)) {
       return false;
     }
     countByKey.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+    progressNanosByKey.computeIfPresent(
+        key, (_, _) -> countByKey.containsKey(key) ? nowNanos : null);
     if (--totalCount == 0) {
       clear();
     }
     return true;
   }
 
-  /** Also frees the hash table. */
+  /** Removes the requests of each slot and kind that has had no resend since {@code sinceNanos}. */
+  void removeStalledRequests(long sinceNanos) {
+    for (Key key : List.copyOf(progressNanosByKey.keySet())) {
+      if (requireNonNull(progressNanosByKey.get(key)) - sinceNanos <= 0) {
+        progressNanosByKey.remove(key);
+        totalCount -= requireNonNullElse(countByKey.remove(key), 0);
+      }
+    }
+  }
+
+  /** Also frees the hash tables. */
   void clear() {
     countByKey = new HashMap<>();
+    progressNanosByKey = new HashMap<>();
     totalCount = 0;
   }
 

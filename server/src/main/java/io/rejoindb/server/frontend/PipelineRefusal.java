@@ -131,6 +131,7 @@ final class PipelineRefusal {
       withheldExchange = withheldExchange == null ? blockedExchange : withheldExchange;
     } else if (unansweredRequest == null
         && !blockedExchange.isInTransaction()
+        && !blockedExchange.precedesResend()
         && !canDeferClose()) {
       unansweredRequest = blockedExchange;
       client.isQuitting = true;

@@ -22,6 +22,14 @@ final class ResendBarrier {
   /** ioredis resends a pipeline with a transaction only when it has all its replies. */
   private static final long TIMEOUT_MILLIS = 500;
 
+  /**
+   * Exceeds the timeout of a resend. A missing resend is thus detected even if other requests of
+   * its slot are resent after each shorter wait.
+   */
+  private static final long LONG_TIMEOUT_MILLIS = 3_000;
+
+  private static final int MAX_SHORT_TIMEOUT_COUNT = 5;
+
   private final Channel channel;
   private final ClientState client;
   private final Runnable onTimeout;
@@ -31,6 +39,9 @@ final class ResendBarrier {
   private List<Exchange> resentExchanges = List.of();
 
   private @Nullable ScheduledFuture<?> timer;
+
+  /** The waits that have timed out since no resend was pending. */
+  private int timeoutCount;
 
   /** {@code onTimeout} must call {@link #tryReleaseExchanges}. */
   ResendBarrier(Channel channel, ClientState client, Runnable onTimeout) {
@@ -50,13 +61,18 @@ final class ResendBarrier {
 
   /** Returns false if the caller must route {@code exchange}, which has a request, at once. */
   boolean tryHoldExchange(Exchange exchange) {
+    if (!client.selfRedirects.hasPendingResends()) {
+      timeoutCount = 0;
+    }
     if (!isActive()) {
       if (!client.selfRedirects.shouldAwaitResends(exchange)) {
         return false;
       }
       heldExchanges = new ArrayList<>();
       resentExchanges = new ArrayList<>();
-      timer = channel.eventLoop().schedule(onTimeout, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      long timeoutMillis =
+          timeoutCount < MAX_SHORT_TIMEOUT_COUNT ? TIMEOUT_MILLIS : LONG_TIMEOUT_MILLIS;
+      timer = channel.eventLoop().schedule(onTimeout, timeoutMillis, TimeUnit.MILLISECONDS);
     }
     (exchange.isResent() ? resentExchanges : heldExchanges).add(exchange);
     return !exchange.isResent();
@@ -77,7 +93,11 @@ final class ResendBarrier {
       return false;
     }
     boolean areResendsFinished = resentExchanges.stream().allMatch(ResendBarrier::hasFinalReply);
+    boolean hasResends = !resentExchanges.isEmpty();
+    client.selfRedirects.clearOverdueResends();
+    timeoutCount += awaitsResend ? 1 : 0;
     for (Exchange exchange : removeExchanges()) {
+      exchange.setPrecedesResend(hasResends);
       // The old sequence number finds the refusals of earlier requests, the new one of the resends.
       if (exchange.getRequest().refuseIfBehindRefusal()) {
         continue;

@@ -47,6 +47,9 @@ final class SelfRedirects {
   /** The arrival time of the last request that got {@code ASK}. */
   private long redirectedArrivalNanos;
 
+  /** Whether a resend has arrived since the last {@link #startRedirection}. */
+  private boolean hasReadErrors;
+
   private long deadlineNanos;
   private boolean hasTimedOut;
 
@@ -68,7 +71,8 @@ final class SelfRedirects {
     if (client.transaction.isOpen()) {
       // ASKING precedes MULTI, and applies to EXEC.
       resendCommandCount++;
-    } else if (exchange.hasRequest() && pendingResends.tryRemove(exchange.getRequest())) {
+    } else if (exchange.hasRequest()
+        && pendingResends.tryRemove(exchange.getRequest(), getNanos())) {
       sentRedirectionCount--;
       dueResendCount--;
       renewDeadline();
@@ -76,6 +80,7 @@ final class SelfRedirects {
         staleResendCount--;
       } else {
         areAllSlotsBlocked = false;
+        hasReadErrors = true;
         exchange.markResent();
       }
     }
@@ -120,6 +125,7 @@ final class SelfRedirects {
       areAllSlotsBlocked = true;
       staleResendCount = pendingResends.getCount();
     }
+    hasReadErrors = false;
     sequence.clearUnreadRefusal(slot);
     return redirectRequest(exchange);
   }
@@ -130,7 +136,7 @@ final class SelfRedirects {
     if (!isBlocked(exchange)) {
       return null;
     }
-    if (dueResendCount > 0 && getNanos() - deadlineNanos >= 0) {
+    if (dueResendCount > 0 && getNanos() - deadlineNanos >= 0 && !exchange.precedesResend()) {
       abandonResends();
       return null;
     }
@@ -160,10 +166,11 @@ final class SelfRedirects {
             : null;
     if (refusal == null && !client.isQuitting && !hasTimedOut) {
       sentRedirectionCount++;
+      pendingResends.recordSentRedirection(exchange.getRequest(), getNanos());
       renewDeadline();
       return reply;
     }
-    pendingResends.tryRemove(exchange.getRequest());
+    pendingResends.tryRemove(exchange.getRequest(), getNanos());
     staleResendCount = Math.min(staleResendCount, pendingResends.getCount());
     // Later writes to other slots may have been executed, so only a refusal permits NOTAPPLIED.
     int slot = exchange.getRequest().getOrderingSlot();
@@ -197,6 +204,18 @@ final class SelfRedirects {
     pendingResends.clear();
     client.sequence.addSlotRedirection(Request.NO_SLOT, this::createMoved);
     client.sequence.endRedirection();
+  }
+
+  /**
+   * Ends the wait for overdue resends without a close, for a client that has resent another
+   * request. It has reported those {@code ASK}s as errors, as for a command sent to a given node.
+   */
+  void clearOverdueResends() {
+    if (hasReadErrors && sentRedirectionCount == pendingResends.getCount()) {
+      pendingResends.removeStalledRequests(getNanos() - TIMEOUT_NANOS);
+      sentRedirectionCount = pendingResends.getCount();
+      dueResendCount = Math.min(dueResendCount, sentRedirectionCount);
+    }
   }
 
   private void renewDeadline() {

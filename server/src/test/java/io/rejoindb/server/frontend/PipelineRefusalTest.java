@@ -351,15 +351,8 @@ class PipelineRefusalTest extends FrontendTestBase {
   @Test
   void selfRedirectionOfIoredisEndsUnderContinuousRequests() throws IOException {
     redirectIoredisWriteAndAcquireSlot();
-    List<String> replies = client.callAll("INCR a");
 
-    int resendCount = 0;
-    for (; resendCount < 10 && replies.getFirst().startsWith("-ASK"); resendCount++) {
-      replies = client.callAll("INCR a", "ASKING", "INCR a");
-    }
-
-    // The last new request must be executed, and after every resend.
-    assertThat(replies.getFirst()).isEqualTo(String.valueOf(resendCount + 1));
+    assertRedirectionsEnd(client.callAll("INCR a"));
   }
 
   @Test
@@ -410,6 +403,15 @@ class PipelineRefusalTest extends FrontendTestBase {
     var replies = client.callAll(Collections.nCopies(5_000, "INCR a").toArray(String[]::new));
 
     assertThat(listCodes(replies)).containsOnly("-ASK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET a", "SET a 100"})
+  void selfRedirectionOfIoredisEndsIfOneResendNeverArrives(String missingCommand)
+      throws IOException {
+    redirectIoredisWriteAndAcquireSlot();
+
+    assertRedirectionsEnd(client.callAll(missingCommand, "INCR a"));
   }
 
   @Test
@@ -532,6 +534,18 @@ class PipelineRefusalTest extends FrontendTestBase {
   private void redirectIoredisWriteAndAcquireSlot() throws IOException {
     redirectIoredisWriteToOtherGroup();
     acquireAllSlots();
+  }
+
+  /** Sends a new request ahead of each resend. */
+  private void assertRedirectionsEnd(List<String> firstReplies) throws IOException {
+    List<String> replies = firstReplies;
+    int resendCount = 0;
+    for (; resendCount < 10 && replies.getFirst().startsWith("-ASK"); resendCount++) {
+      replies = client.callAll("INCR a", "ASKING", "INCR a");
+    }
+
+    // The last new request must be executed, and after every resend.
+    assertThat(replies.getFirst()).isEqualTo(String.valueOf(resendCount + 1));
   }
 
   private void sendWriteAheadOfUncommittedResend() throws IOException {
