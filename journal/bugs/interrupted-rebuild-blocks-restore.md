@@ -14,6 +14,9 @@ Such data is now recorded, and the restore verifies it. The record lasts while t
 
 **Cost.** The copy replaces the partly rebuilt data.
 
+**What remains.** A second corruption during the rebuild overwrites the record, so `force-recover` overlooks the first, longer log, which stays in `set-aside-N`. No fix was attempted.
+`RecoverySourceTest.restoresTheLaterLogAfterASecondCorruptionDuringTheRebuild`, expected to fail, shows it.
+
 **Tests.** `RecoverySourceTest.restoresTheLogAfterAnInterruptedRebuild` and `RecoveryOperationsTest.restoresTheLaterSetAsideLogOfAMemberWhoseRebuildWasInterrupted`.
 `RecoverySourceTest.restoresAWholeLogThatWasSetAsideWithALeader` and `restoresTheLogOnlyOverAnEarlierSnapshot` cover the related mistakes.
 `RecoverySourceTest.doesNotRestoreTheLogOverAnEqualOrLaterOne` replaces a test that required the bug.

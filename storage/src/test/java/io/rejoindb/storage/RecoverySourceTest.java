@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -338,6 +339,21 @@ class RecoverySourceTest {
 
     assertThat(subject.readFrom(1)).isEqualTo(isRestored ? ENTRIES : List.of());
     assertThat(subject.volume.readCorruptLog()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the latest set-aside log is recorded",
+      withExceptions = AssertionError.class)
+  void restoresTheLaterLogAfterASecondCorruptionDuringTheRebuild() throws IOException {
+    reopenWithoutStore();
+    subject.joinHistory();
+    subject.volume.appendEntries(ENTRIES.subList(0, 1));
+    subject.volume.setCorruptDataAside(true);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
   }
 
   @Test
