@@ -40,6 +40,7 @@ final class GroupConnections {
     }
     connection = standbyConnections.get(trafficClass);
     if (connection != null && connection.address.equals(leader)) {
+      standbyConnections.remove(trafficClass);
       // The watermark has advanced since the handshake. A mismatch fails the calls that follow.
       connection.send(
           Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));

@@ -319,6 +319,22 @@ class RejoinClientTest {
   }
 
   @Test
+  void leavesAPromotedStandbyThatIsPaused() {
+    first.standby = second;
+    while (second.countCommands("RJ.STANDBY") == 0) {
+      client.execute(WRITE);
+    }
+    electLeader(second);
+    client.execute(WRITE);
+
+    second.isSilent = true;
+    electLeader(third);
+
+    assertThat(client.submit(WRITE))
+        .succeedsWithin(Duration.ofNanos(GroupConnections.SILENCE_TIMEOUT_NANOS).minusSeconds(1));
+  }
+
+  @Test
   void keepsTheStandbyConnectionWhileItHoldsAProbe() throws InterruptedException {
     first.standby = second;
     while (second.countCommands("RJ.STANDBY") == 0) {
