@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
@@ -64,6 +65,7 @@ final class SteppedCluster {
   double faultRate;
 
   private final Map<GroupId, List<SlotClaim>> hintsByGroup = new TreeMap<>();
+  private final Map<GroupId, List<SlotClaim>> releaseHintsByGroup = new TreeMap<>();
   private final long maxLoopWorkBytes;
   private final List<Message> duplicates = new ArrayList<>();
 
@@ -178,8 +180,20 @@ final class SteppedCluster {
       return hintsByGroup.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Spreads the owned ranges as gossip would. They stay until the next call. */
+    @Override
+    public List<SlotClaim> listReleaseHints() {
+      return releaseHintsByGroup.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Spreads the owned and released ranges as gossip would. They stay until the next call. */
     void publishHints() {
+      releaseHintsByGroup.put(
+          id,
+          getOwnership().assignments().stream()
+              .filter(assignment -> !assignment.isOwned())
+              .filter(assignment -> SlotAssignment.getGeneration(assignment.epoch()) > 0)
+              .map(assignment -> new SlotClaim(assignment.slots(), id, assignment.epoch()))
+              .toList());
       hintsByGroup.put(
           id,
           getOwnership().assignments().stream()

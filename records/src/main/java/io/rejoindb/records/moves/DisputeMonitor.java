@@ -14,13 +14,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Stops serving the slots that another group owns too, as when a group that was declared lost
  * returns. It changes no ownership, because gossip can be outdated, so both groups keep their rows.
  *
  * <p>A hint with a higher epoch suffices. Any other hint is normal for a moment after a move, and
- * counts only once its group has confirmed it in a report.
+ * counts only once its group has confirmed it in a report. A release hint outlasts its move, so it
+ * counts only with a higher epoch.
  */
 final class DisputeMonitor {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -57,9 +59,9 @@ final class DisputeMonitor {
     storedDisputes = new StoredDisputes(context, this::updateDisputes);
   }
 
-  /** Returns whether another group owns slots after a forced recovery, a restore or a claim. */
+  /** Returns whether another group has had slots after a forced recovery, a restore or a claim. */
   static boolean mayHaveDisputes(MovePort port, GroupId group) {
-    return port.listOwnerHints().stream()
+    return Stream.concat(port.listOwnerHints().stream(), port.listReleaseHints().stream())
         .anyMatch(hint ->
             !hint.owner().equals(group) && hint.epoch() >= OwnershipConfirmer.EPOCH_INCREMENT);
   }
@@ -74,6 +76,7 @@ final class DisputeMonitor {
       return;
     }
     BitSet outranked = compareHints(own, isSessionStart);
+    outranked.or(findLaterReleases(own));
     reportedSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
     reportedSlotsByGroup.forEach((group, reported) -> reported.and(hintedSlotsByGroup.get(group)));
     unpolledSlotsByGroup.keySet().retainAll(hintedSlotsByGroup.keySet());
@@ -119,6 +122,22 @@ final class DisputeMonitor {
       }
     }
     return disputed;
+  }
+
+  /** Returns the slots of {@code own} that another group has released in a higher epoch. */
+  private BitSet findLaterReleases(SlotOwnership own) {
+    BitSet released = new BitSet();
+    for (SlotClaim hint : context.listReleaseHints()) {
+      if (context.port.isRemoved(hint.owner())) {
+        continue;
+      }
+      for (int slot = hint.slots().first(); slot <= hint.slots().last(); slot++) {
+        if (own.ownsSlot(slot) && hint.epoch() > own.getEpoch(slot)) {
+          released.set(slot);
+        }
+      }
+    }
+    return released;
   }
 
   /** Two owners that have each been given slots without the other can start the same generation. */

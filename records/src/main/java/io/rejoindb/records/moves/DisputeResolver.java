@@ -178,6 +178,10 @@ final class DisputeResolver {
       own = own.assignSlots(yielded, 0, null).withNeedsConfirmation(true);
     }
     SlotSet kept = slots.subtract(yielded);
+    if (!kept.isEmpty()) {
+      // A forced recovery may have lost another group's writes to these slots.
+      reports.forEach(report -> SlotRows.raiseLastVersion(keyspace, report.lastVersion()));
+    }
     long highestEpoch = OwnershipConfirmer.findHighestEpoch(context, reports, kept);
     long epoch =
         OwnershipConfirmer.chooseGeneration(

@@ -67,7 +67,7 @@ final class ImportSteps {
           "group %s has a conflicting claim to slots %s; run verify"
               .formatted(context.group, move.slots()));
     }
-    for (SlotClaim hint : context.listOwnerHints()) {
+    for (SlotClaim hint : context.listAllHints()) {
       // A source that was named as lost may not have heard of the claim yet.
       SlotSet claimed = move.slots().intersect(new SlotSet(List.of(hint.slots())));
       if (!claimed.isEmpty()

@@ -13,6 +13,7 @@ import io.rejoindb.records.serving.WriterHandle;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +132,15 @@ final class MoveContext {
   /** Returns the ranges that other groups have last published as their own. */
   List<SlotClaim> listOwnerHints() {
     return port.listOwnerHints().stream().filter(hint -> !hint.owner().equals(group)).toList();
+  }
+
+  /** Returns the ranges that other groups have released after the skipping of a lost group. */
+  List<SlotClaim> listReleaseHints() {
+    return port.listReleaseHints().stream().filter(hint -> !hint.owner().equals(group)).toList();
+  }
+
+  List<SlotClaim> listAllHints() {
+    return Stream.concat(listOwnerHints().stream(), listReleaseHints().stream()).toList();
   }
 
   MoveRequest.Survey createSurvey() {

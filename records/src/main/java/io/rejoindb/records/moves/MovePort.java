@@ -33,6 +33,12 @@ public interface MovePort {
    */
   List<SlotClaim> listOwnerHints();
 
+  /**
+   * Like {@link #listOwnerHints}, for the ranges that each group has released in a generation above
+   * 0. The {@code owner} of each is the releasing group.
+   */
+  List<SlotClaim> listReleaseHints();
+
   UUID drawMoveId();
 
   /**

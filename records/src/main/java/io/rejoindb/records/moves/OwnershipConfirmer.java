@@ -276,7 +276,7 @@ final class OwnershipConfirmer {
   static long findHighestEpoch(MoveContext context, List<MoveReply.Report> reports, SlotSet slots) {
     return LongStream.concat(
             reports.stream().mapToLong(report -> report.ownership().getHighestEpoch(slots)),
-            context.listOwnerHints().stream()
+            context.listAllHints().stream()
                 .filter(hint -> slots.intersects(new SlotSet(List.of(hint.slots()))))
                 .mapToLong(SlotClaim::epoch))
         .reduce(context.writer.getKeyspace().getOwnership().getHighestEpoch(slots), Math::max);

@@ -397,8 +397,9 @@ public final class Topology {
       getViews().forEach(known -> grown.set(known.group().value(), known));
       views = grown;
     }
-    views.set(view.group().value(), view);
+    // Stored first, so that a released range is a release hint before it stops being an owner hint.
     boolean hasStoredClaimsChanged = updateStoredClaims(view);
+    views.set(view.group().value(), view);
     if (hasStoredClaimsChanged
         || !view.claims().equals(current == null ? List.of() : current.claims())) {
       invalidateSlotMap();
@@ -414,13 +415,12 @@ public final class Topology {
   /** Stores the claims of {@code view} unless it is outdated, and returns whether they changed. */
   private boolean updateStoredClaims(GroupView view) {
     StoredClaims current = storedClaimsByGroup.get(view.group());
-    List<SlotClaim> published = StoredClaims.extractClaims(view);
-    if (current == null ? published.isEmpty() : isNewerThanView(current)) {
+    StoredClaims published = StoredClaims.ofView(view);
+    if (current == null ? published.claims().isEmpty() : view.version() < current.version()) {
       return false;
     }
-    storedClaimsByGroup.put(
-        view.group(), new StoredClaims(view.group(), view.version(), published));
-    return current == null || !published.equals(current.claims());
+    storedClaimsByGroup.put(view.group(), published);
+    return current == null || !published.claims().equals(current.claims());
   }
 
   /** Returns whether the group of {@code entry} has no view, or one with a lower version. */
@@ -456,11 +456,18 @@ public final class Topology {
     List<SlotClaim> hints = new ArrayList<>();
     for (StoredClaims entry : storedClaimsByGroup.values()) {
       if (isNewerThanView(entry)) {
-        hints.addAll(entry.claims());
+        hints.addAll(entry.listOwnedClaims());
       }
     }
     getViews().forEach(view -> hints.addAll(view.listOwnedClaims()));
     return hints;
+  }
+
+  /** Returns the {@link StoredClaims#listReleaseHints} of all groups. */
+  public List<SlotClaim> listReleaseHints() {
+    return storedClaimsByGroup.values().stream()
+        .flatMap(entry -> entry.listReleaseHints().stream())
+        .toList();
   }
 
   private void updateOwnLeader() {

@@ -123,6 +123,11 @@ public final class MoveHost implements MovePort {
   }
 
   @Override
+  public List<SlotClaim> listReleaseHints() {
+    return topology.listReleaseHints();
+  }
+
+  @Override
   public UUID drawMoveId() {
     return UUID.randomUUID();
   }

@@ -106,6 +106,27 @@ class StoredClaimsTest {
   }
 
   @Test
+  void storesAndSpreadsAReleasedClaim() {
+    cluster.startAll();
+    cluster.getMember(VOLUME_OWNER).gossip.attachVolume(disk, Runnable::run);
+    SlotClaim released = new SlotClaim(CLAIM.slots(), new GroupId(2), CLAIM.epoch() + 1);
+    cluster.getMember(VOLUME_OWNER).topology.mergeView(createView(1, List.of(released)));
+    await()
+        .until(() ->
+            StoredClaimsFile.readEntries(disk).stream()
+                .anyMatch(entry -> entry.claims().contains(released)));
+    cluster.close();
+    cluster = new GossipCluster(3);
+
+    startMembers();
+
+    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
+    SlotClaim expectedHint = new SlotClaim(CLAIM.slots(), CLAIM.owner(), released.epoch());
+    await().until(() -> topology.listReleaseHints().equals(List.of(expectedHint)));
+    assertThat(topology.listOwnerHints()).isEmpty();
+  }
+
+  @Test
   void laterEntryWithoutClaimsReplacesAnOutdatedOne() {
     StoredClaims outdated = StoredClaimsFile.readEntries(disk).getFirst();
     cluster.startAll();

@@ -19,6 +19,7 @@ import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.server.gossip.GroupView;
+import io.rejoindb.server.gossip.StoredClaims;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import java.nio.ByteBuffer;
@@ -175,6 +176,13 @@ public final class GroupLinks implements MovePort {
   @Override
   public List<SlotClaim> listOwnerHints() {
     return viewsByGroup.values().stream().flatMap(view -> view.listOwnedClaims().stream()).toList();
+  }
+
+  @Override
+  public List<SlotClaim> listReleaseHints() {
+    return viewsByGroup.values().stream()
+        .flatMap(view -> StoredClaims.ofView(view).listReleaseHints().stream())
+        .toList();
   }
 
   @Override
