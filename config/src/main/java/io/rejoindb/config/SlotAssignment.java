@@ -62,6 +62,11 @@ public record SlotAssignment(SlotRange slots, long epoch, @Nullable GroupId reci
     return epoch / CONFIRMATION_EPOCH_STEP == otherEpoch / CONFIRMATION_EPOCH_STEP;
   }
 
+  /** Returns whether a claim or a new generation separates {@code epoch} and {@code otherEpoch}. */
+  public static boolean differsByAdoption(long epoch, long otherEpoch) {
+    return epoch / ADOPTION_EPOCH_STEP != otherEpoch / ADOPTION_EPOCH_STEP;
+  }
+
   /** Returns whether the owner in {@code epoch} has the rows of {@code rowEpoch} or later ones. */
   public static boolean continuesRows(long epoch, long rowEpoch) {
     return epoch >= rowEpoch

@@ -23,8 +23,10 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -207,13 +209,62 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
     for (Iterator<Path> files = listSegmentsFrom(backupIndex).reversed().iterator();
         (endMillis == 0 || (mayBeSetBack && endMillis < timeMillis)) && files.hasNext(); ) {
       for (ArchiveFrame frame : readSegment(files.next()).frames()) {
-        endMillis = Math.max(endMillis, frame.coveredMillis() - 1);
-        for (LogEntry entry : frame.entries()) {
-          endMillis = Math.max(endMillis, LoggedState.readClockMillis(entry) - 1);
-        }
+        endMillis = Math.max(endMillis, getEndMillis(frame));
       }
     }
     return endMillis;
+  }
+
+  /** As {@link #findEndMillis}, but stops where the archiver has skipped entries. */
+  long findContinuousEndMillis(LogIndex backupIndex, long timeMillis) throws IOException {
+    if (!findStartIndex().isAfter(backupIndex)) {
+      return findEndMillis(backupIndex, timeMillis);
+    }
+    LogIndex index = backupIndex;
+    long endMillis = 0;
+    for (Path file : listSegmentsFrom(backupIndex)) {
+      for (ArchiveFrame frame : readSegment(file).frames()) {
+        if (endMillis >= timeMillis || frame.after().index().isAfter(index)) {
+          return endMillis;
+        }
+        endMillis = Math.max(endMillis, getEndMillis(frame));
+        index = new LogIndex(Math.max(index.value(), frame.getLastPosition().index().value()));
+      }
+    }
+    return endMillis;
+  }
+
+  /**
+   * Returns the first time from {@code startMillis} on, and before {@code endMillis}, after which
+   * the archive has no frame or entry for at least {@code minDurationMillis}.
+   */
+  OptionalLong findOutageMillis(
+      LogIndex backupIndex, long startMillis, long endMillis, long minDurationMillis)
+      throws IOException {
+    long lastMillis = startMillis;
+    for (Path file : listSegmentsFrom(backupIndex)) {
+      for (long millis :
+          readSegment(file).frames().stream().flatMapToLong(GroupArchive::listTimes).toArray()) {
+        if (lastMillis >= endMillis) {
+          return OptionalLong.empty();
+        }
+        if (millis - lastMillis >= minDurationMillis) {
+          return OptionalLong.of(lastMillis);
+        }
+        lastMillis = Math.max(lastMillis, millis);
+      }
+    }
+    return lastMillis >= endMillis ? OptionalLong.empty() : OptionalLong.of(lastMillis);
+  }
+
+  private static long getEndMillis(ArchiveFrame frame) {
+    return listTimes(frame).max().orElseThrow() - 1;
+  }
+
+  private static LongStream listTimes(ArchiveFrame frame) {
+    return LongStream.concat(
+        frame.entries().stream().mapToLong(LoggedState::readClockMillis),
+        LongStream.of(frame.coveredMillis()));
   }
 
   List<OwnershipEvent> readOwnershipEvents(LogIndex after) throws IOException {
@@ -317,7 +368,7 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
     return files;
   }
 
-  private AdminException describeGap(long timeMillis, String cause) {
+  AdminException describeGap(long timeMillis, String cause) {
     return new AdminException(
         "the archive of group %s does not cover %s: %s"
             .formatted(group, Instant.ofEpochMilli(timeMillis), cause));

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -125,8 +126,10 @@ public record RestorePoint(
       instant.getValue().forEach(event -> ownership.put(event.group(), event.ownership()));
       unclearSlots = SlotCoverage.compute(ownership).getInexactSlots().intersect(slots);
     }
-    checkArchives(groups.isEmpty() ? findOwners(slots) : groups);
+    List<GroupId> owners = groups.isEmpty() ? findOwners(slots) : groups;
+    checkArchives(owners);
     if (unclearSlots.isEmpty()) {
+      new UnarchivedClaimCheck(this, time.toEpochMilli()).checkOwners(owners, slots);
       return this;
     }
     Instant alignedTime = Instant.ofEpochMilli(alignedMillis);
@@ -197,16 +200,21 @@ public record RestorePoint(
    */
   @Nullable LogIndex findLaterIndex(GroupId group) throws IOException {
     GroupArchive archive = getArchive(group);
+    return Optional.ofNullable(findLaterManifest())
+        .flatMap(later -> later.findGroup(group))
+        .filter(backup -> backup.getArchive(backups).equals(archive))
+        .map(backup -> backup.position().index())
+        .orElse(null);
+  }
+
+  /** Returns the first intact manifest of a backup that started after the time. */
+  @Nullable BackupManifest findLaterManifest() throws IOException {
     try (BackupRepository repository = BackupRepository.openForReading(backups)) {
       for (String name : repository.listNames()) {
         BackupManifest later =
             name.compareTo(backupName) > 0 ? repository.tryReadManifest(name, _ -> {}) : null;
         if (later != null && later.startedAt().isAfter(requireNonNull(time))) {
-          return later
-              .findGroup(group)
-              .filter(backup -> backup.getArchive(backups).equals(archive))
-              .map(backup -> backup.position().index())
-              .orElse(null);
+          return later;
         }
       }
     }

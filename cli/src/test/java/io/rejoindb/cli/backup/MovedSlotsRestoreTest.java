@@ -131,8 +131,8 @@ class MovedSlotsRestoreTest {
       throws IOException {
     Path outdatedCopy = directory.resolve("copy");
     Directories.copyTree(backups, outdatedCopy);
-    cluster.getGroup(0).archiveAt(10);
-    cluster.getGroup(1).archiveAt(10);
+    cluster.getGroup(0).archiveAt(3, 4, 5, 6, 7, 10);
+    cluster.getGroup(1).archiveAt(3, 4, 5, 6, 7, 10);
     cluster.getGroup(2).commitEmptyEntry().archiveAt(3, archiveEndSeconds);
     try (PortRange unusedPorts = PortRange.reserve(64)) {
       ClusterConfig config = restoreConfig(unusedPorts.getBasePort());

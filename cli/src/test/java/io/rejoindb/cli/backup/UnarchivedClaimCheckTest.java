@@ -1,0 +1,123 @@
+package io.rejoindb.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.server.volume.ArchiveReply;
+import io.rejoindb.testbed.cluster.Directories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores slots of group 1 to times after second 2, at which the archive of group 0 ends. */
+class UnarchivedClaimCheckTest {
+  private static final GroupId CLAIMANT = new GroupId(0);
+  private static final GroupId OWNER = new GroupId(1);
+  private static final SlotSet SLOTS = SlotSet.ofRange(12_000, 12_000);
+  private static final long CLAIM_EPOCH = SlotAssignment.computeAdoptionEpoch(0);
+
+  @TempDir Path backups;
+  private ArchivedCluster cluster;
+  private ArchivedCluster.Group claimant;
+  private ArchivedCluster.Group owner;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new ArchivedCluster(backups, new ClusterLayout("orders", 2, 3, 0));
+    claimant = cluster.getGroup(0).archiveAt(1, 2);
+    owner = cluster.getGroup(1).archiveAt(1, 2, 3, 4);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void refusesTimesInAndAfterAnOutageOfTheOwner() throws IOException {
+    owner.archiveAt(10, 11, 12);
+
+    assertRefused(7);
+    assertRefused(11);
+    assertThatThrownBy(() -> selectPoint(7).alignToOwners(SlotSet.ALL, List.of(OWNER)))
+        .hasMessageEndingWith(ArchivedCluster.toInstant(4).toString());
+    assertAccepted(4);
+  }
+
+  @Test
+  void refusesAnOutageInAGapOfTheOtherArchive() throws IOException {
+    LogPosition logEnd = new LogPosition(new Term(1), new LogIndex(100));
+    ArchiveWriter.startArchive(claimant.archive, LogIndex.ZERO, null, logEnd)
+        .appendReply(
+            new ArchiveReply(null, List.of(), ArchivedCluster.toInstant(12).toEpochMilli(), null));
+    owner.archiveAt(10);
+
+    assertRefused(7);
+  }
+
+  @Test
+  void acceptsAnOutageThatTheOtherArchiveCovers() throws IOException {
+    claimant.archiveAt(10);
+    owner.archiveAt(10);
+
+    assertAccepted(7);
+  }
+
+  @Test
+  void acceptsAnOutageIfALaterBackupHasNoClaim() throws IOException {
+    owner.archiveAt(10);
+    cluster.createBackup(11);
+
+    assertAccepted(7);
+  }
+
+  @Test
+  void acceptsOnlyTheTimesBeforeTheOutageInWhichTheSlotsWereClaimed() throws IOException {
+    owner.archiveAt(10);
+    yieldSlots(11);
+    claimant.setOwnership(claimant.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, null), 12);
+    cluster.createBackup(13);
+    Directories.deleteTree(claimant.archive.getDirectory());
+
+    assertRefused(7);
+    assertAccepted(3.5);
+  }
+
+  @Test
+  void refusesAnOwnerThatLearnsOfAClaimWithoutAnOutage() throws IOException {
+    owner.archiveAt(5, 6, 7, 8);
+    assertAccepted(7);
+
+    yieldSlots(9);
+
+    assertRefused(7);
+  }
+
+  private void yieldSlots(double seconds) throws IOException {
+    owner.setOwnership(owner.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, CLAIMANT), seconds);
+  }
+
+  private void assertRefused(double seconds) {
+    assertThatThrownBy(() -> selectPoint(seconds).alignToOwners(SLOTS))
+        .hasMessageContainingAll("the archive of group 0 does not cover", "may have claimed");
+  }
+
+  private void assertAccepted(double seconds) throws IOException {
+    assertThat(selectPoint(seconds).alignToOwners(SLOTS).findOwners(SLOTS)).containsExactly(OWNER);
+  }
+
+  private RestorePoint selectPoint(double seconds) throws IOException {
+    return RestorePoint.select(backups, ArchivedCluster.toInstant(seconds));
+  }
+}
