@@ -17,6 +17,7 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -79,7 +80,7 @@ public final class GroupUpdater {
 
   /**
    * Activates the latest format in each group, once all its members, witnesses included, run a
-   * build that supports it.
+   * build that supports it, and no replica of any group runs release 0.1.0.
    *
    * @throws AdminException at the timeout
    */
@@ -103,8 +104,15 @@ public final class GroupUpdater {
   private void updateGroups(List<GroupId> groups, Poller poller) {
     List<GroupId> pendingGroups = groups;
     while (true) {
-      Iterator<Optional<String>> results =
-          Parallel.map(client.observeGroups(pendingGroups), this::updateGroup).iterator();
+      List<GroupView> views = client.observeGroups(pendingGroups);
+      Optional<MemberName> outdatedName = findReplicaWithoutSurveys(views);
+      if (mode == Mode.FINALIZE_UPGRADE && outdatedName.isPresent()) {
+        poller.waitFor(
+            "the upgrade of every group: %s runs a build without format %s"
+                .formatted(outdatedName.get(), targetFormat));
+        continue;
+      }
+      Iterator<Optional<String>> results = Parallel.map(views, this::updateGroup).iterator();
       TreeMap<GroupId, String> obstacles = new TreeMap<>();
       pendingGroups.forEach(group -> results.next().ifPresent(text -> obstacles.put(group, text)));
       if (obstacles.isEmpty()) {
@@ -116,6 +124,19 @@ public final class GroupUpdater {
               + ": "
               + StatusText.formatNames(new LinkedHashSet<>(obstacles.values())));
     }
+  }
+
+  /**
+   * From {@link GroupFormat#SLOT_TAGS} on, a recovered group waits until the leaders of all others
+   * confirm its slots, which a build without that format cannot do.
+   */
+  private static Optional<MemberName> findReplicaWithoutSurveys(List<GroupView> views) {
+    return views.stream()
+        .flatMap(view -> view.findDataObservations(replica -> replica.status() != null).stream())
+        .filter(replica ->
+            !replica.findSupportedFormat().orElseThrow().isAtLeast(GroupFormat.SLOT_TAGS))
+        .map(Observation::name)
+        .findFirst();
   }
 
   /** Sends the update if it is due. Returns why the group is not done, or nothing if it is. */

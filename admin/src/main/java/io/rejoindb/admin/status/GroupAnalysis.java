@@ -149,7 +149,7 @@ public final class GroupAnalysis {
   private Explanation explainUnconfirmedSlots() {
     return new Explanation(
         "It was recovered or restored, and holds all requests until the leader of every other group has confirmed its slots.",
-        "Bring back the groups without a leader. Only if one is gone for good: rejoindb claim-slots --config CONFIG --group %s --lost-group ID"
+        "Bring back the groups without a leader, and upgrade any that run release 0.1.0. Only if one is gone for good: rejoindb claim-slots --config CONFIG --group %s --lost-group ID"
             .formatted(view.group()));
   }
 

@@ -69,6 +69,15 @@ class GroupUpdaterTest {
   }
 
   @Test
+  void waitsForAnotherGroupThatCannotConfirmSlots(@TempDir Path clusterDirectory)
+      throws IOException {
+    cluster = FakeCluster.createHealthy(clusterDirectory, 2);
+    cluster.getProcesses(GROUP).forEach(process -> configureProcess(process, 2, WINDOW_MILLIS));
+
+    assertFinalizationWaits("orders-1-0 runs a build without format");
+  }
+
+  @Test
   void waitsForAProcessThatHoldsNoSeat() {
     getProcess(3).restart();
     assertFinalizationWaits("orders-0-3 does not answer as an admitted member");
