@@ -88,7 +88,7 @@ public final class AdminClient {
     List<GroupView> views = observeGroups(groups);
     return ClusterStatus.create(
             config.getLayout().name(), config.getClusterId(), analyzeGroups(views))
-        .withSlotProblems(views);
+        .withSlotProblems(views, config.getLayout().groupCount());
   }
 
   /** The logs of a group that cannot recover may all predate a {@code replace-member}. */

@@ -43,7 +43,7 @@ public final class MovePlanner {
             client,
             current ->
                 current.hasLeader(target)
-                    ? current.describeMissingOwners(slots)
+                    ? current.describeInexactOwners(slots)
                     : Optional.of("a leader in group " + target),
             pollerFactory.get());
     Map<GroupId, SlotSet> ownedSlots = listOwnedSlots(survey);
@@ -122,7 +122,7 @@ public final class MovePlanner {
             current ->
                 current
                     .describeMissingLeaders()
-                    .or(() -> current.describeMissingOwners(SlotSet.ALL)),
+                    .or(() -> current.describeInexactOwners(SlotSet.ALL)),
             pollerFactory.get());
     Map<GroupId, SlotSet> ownedSlots = listOwnedSlots(survey);
     List<PlannedMove> moves = RebalancePlanner.planMoves(ownedSlots, measurements, goal);

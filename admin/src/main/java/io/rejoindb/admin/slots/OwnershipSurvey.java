@@ -14,6 +14,7 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -84,8 +85,8 @@ public final class OwnershipSurvey {
   }
 
   /**
-   * Returns the ownership of the groups that own {@code slots}, once each slot has an owner. They
-   * may have any format.
+   * Returns the ownership of the groups that own {@code slots}, once each slot has exactly one
+   * owner, which answers commands without a key. They may have any format.
    */
   public static List<SlotOwnership> waitForOwners(
       AdminClient client, SlotSet slots, Poller poller) {
@@ -93,12 +94,51 @@ public final class OwnershipSurvey {
         waitUntil(
             client,
             groups -> new OwnershipSurvey(client.observeGroups(groups)),
-            candidate -> candidate.describeMissingOwners(slots),
+            candidate ->
+                candidate
+                    .describeInexactOwners(slots)
+                    .or(() -> candidate.describeRefusingOwner(slots)),
             poller);
-    return survey.getGroups().stream()
-        .map(survey::getOwnership)
-        .filter(ownership -> ownership.getOwnedSlots().intersects(slots))
+    return survey.listOwners(slots).stream().map(survey::getOwnership).toList();
+  }
+
+  private List<GroupId> listOwners(SlotSet slots) {
+    return getGroups().stream()
+        .filter(group -> getOwnership(group).getOwnedSlots().intersects(slots))
         .toList();
+  }
+
+  /** Describes an owner of {@code slots} that holds or refuses commands without a key. */
+  private Optional<String> describeRefusingOwner(SlotSet slots) {
+    SlotSet disputed = SlotSet.EMPTY;
+    for (GroupId group : listOwners(slots)) {
+      if (getOwnership(group).needsConfirmation()) {
+        return Optional.of("group %s to confirm its slots; see status".formatted(group));
+      }
+      disputed = disputed.union(getDisputedSlots(group));
+    }
+    return describeDispute(disputed);
+  }
+
+  /** Describes those of {@code slots} that have no owner, several, or one that refuses them. */
+  Optional<String> describeInexactOwners(SlotSet slots) {
+    Map<GroupId, SlotOwnership> ownershipByGroup = new TreeMap<>();
+    getGroups().forEach(group -> ownershipByGroup.put(group, getOwnership(group)));
+    SlotSet disputed =
+        getGroups().stream()
+            .map(this::getDisputedSlots)
+            .reduce(SlotCoverage.compute(ownershipByGroup).duplicated(), SlotSet::union);
+    return describeMissingOwners(slots).or(() -> describeDispute(disputed.intersect(slots)));
+  }
+
+  private SlotSet getDisputedSlots(GroupId group) {
+    return requireNonNull(views.get(group)).getDisputedSlots();
+  }
+
+  private static Optional<String> describeDispute(SlotSet slots) {
+    return slots.isEmpty()
+        ? Optional.empty()
+        : Optional.of("the end of the dispute about slots %s; see status".formatted(slots));
   }
 
   Optional<String> describeMissingLeaders() {

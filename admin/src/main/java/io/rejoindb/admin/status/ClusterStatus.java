@@ -27,9 +27,10 @@ public record ClusterStatus(
   }
 
   /** Returns a copy that also lists the released slots in {@code views} that need attention. */
-  public ClusterStatus withSlotProblems(List<GroupView> views) {
+  public ClusterStatus withSlotProblems(List<GroupView> views, int clusterGroupCount) {
     List<Problem> allProblems =
-        Stream.concat(problems.stream(), ReleaseAnalysis.listProblems(views).stream())
+        Stream.concat(
+                problems.stream(), ReleaseAnalysis.listProblems(views, clusterGroupCount).stream())
             .sorted(Comparator.comparing(Problem::kind))
             .toList();
     return new ClusterStatus(

@@ -17,18 +17,23 @@ import java.util.TreeMap;
  * disputed slots and the retired groups.
  */
 final class ReleaseAnalysis {
+  private static final String REPEAT_ADVICE =
+      "Run status for all groups once each has a leader and their moves have ended.";
+
   private ReleaseAnalysis() {}
 
-  static List<Problem> listProblems(List<GroupView> views) {
+  static List<Problem> listProblems(List<GroupView> views, int clusterGroupCount) {
     Map<GroupId, SlotOwnership> ownershipByGroup = new TreeMap<>();
     views.forEach(view ->
         view.findCurrentOwnership()
             .ifPresent(ownership -> ownershipByGroup.put(view.group(), ownership)));
     List<Problem> problems = new ArrayList<>();
-    ownershipByGroup.forEach((source, ownership) ->
-        ownership.moves().stream()
+    boolean isComplete = ownershipByGroup.size() >= clusterGroupCount;
+    views.forEach(view ->
+        view.findCurrentOwnership().stream()
+            .flatMap(ownership -> ownership.moves().stream())
             .filter(move -> move.step() == SlotMove.Step.RELEASED)
-            .forEach(move -> checkRelease(source, move, ownershipByGroup, problems)));
+            .forEach(move -> checkRelease(view, move, ownershipByGroup, isComplete, problems)));
     views.forEach(view -> checkDisputes(view, ownershipByGroup, problems));
     views.stream()
         .filter(ReleaseAnalysis::isRetired)
@@ -50,10 +55,12 @@ final class ReleaseAnalysis {
   }
 
   private static void checkRelease(
-      GroupId source,
+      GroupView view,
       SlotMove move,
       Map<GroupId, SlotOwnership> ownershipByGroup,
+      boolean isComplete,
       List<Problem> problems) {
+    GroupId source = view.group();
     SlotSet unacquired = move.slots();
     SlotSet retained = SlotSet.EMPTY;
     for (SlotOwnership owner : ownershipByGroup.values()) {
@@ -77,9 +84,37 @@ final class ReleaseAnalysis {
           createProblem(
               Problem.Kind.RETAINED_ROWS,
               source,
-              "It keeps rows of slots %s, which their owner may never have received. claim-slots --group %s --resolve-disputes deletes them."
-                  .formatted(retained, source)));
+              "It keeps rows of slots %s, which their owner may never have received. %s"
+                  .formatted(retained, adviseDeletion(view, ownershipByGroup, isComplete))));
     }
+  }
+
+  /**
+   * A resolution also deletes the group's copy of every slot that has a second owner, which only a
+   * complete {@code ownershipByGroup} excludes.
+   */
+  private static String adviseDeletion(
+      GroupView view, Map<GroupId, SlotOwnership> ownershipByGroup, boolean isComplete) {
+    SlotSet contested =
+        view.getOwnership()
+            .getOwnedSlots()
+            .intersect(getSlotsOfOtherGroups(view.group(), ownershipByGroup))
+            .union(view.getDisputedSlots());
+    if (!contested.isEmpty()) {
+      return "Deleting them now would also delete its copy of slots %s, so end the dispute about those first."
+          .formatted(contested);
+    }
+    return isComplete
+        ? "claim-slots --group %s --resolve-disputes deletes them.".formatted(view.group())
+        : REPEAT_ADVICE;
+  }
+
+  private static SlotSet getSlotsOfOtherGroups(
+      GroupId group, Map<GroupId, SlotOwnership> ownershipByGroup) {
+    return ownershipByGroup.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(group))
+        .map(entry -> entry.getValue().getOwnedSlots())
+        .reduce(SlotSet.EMPTY, SlotSet::union);
   }
 
   /** Also removes the advice to delete retained rows that may be the newest of a disputed slot. */
@@ -89,7 +124,7 @@ final class ReleaseAnalysis {
     if (disputed.isEmpty()) {
       return;
     }
-    SlotSet ownedElsewhere = SlotSet.EMPTY;
+    SlotSet ownedElsewhere = getSlotsOfOtherGroups(view.group(), ownershipByGroup);
     SlotSet claimable = SlotSet.EMPTY;
     List<String> claimCommands = new ArrayList<>();
     for (Map.Entry<GroupId, SlotOwnership> entry : ownershipByGroup.entrySet()) {
@@ -97,7 +132,6 @@ final class ReleaseAnalysis {
       if (other.equals(view.group())) {
         continue;
       }
-      ownedElsewhere = ownedElsewhere.union(entry.getValue().getOwnedSlots());
       SlotSet released = getReleasedSlots(entry.getValue()).intersect(disputed);
       if (!released.isEmpty()) {
         problems.removeIf(problem ->
@@ -109,8 +143,13 @@ final class ReleaseAnalysis {
     // A resolution applies to the whole group, and so deletes its copy of these slots too.
     SlotOwnership own = view.getOwnership();
     SlotSet duplicated = own.getOwnedSlots().union(getReleasedSlots(own)).intersect(ownedElsewhere);
+    SlotSet served = own.getConfirmedSlots().intersect(ownedElsewhere).subtract(disputed);
     String advice;
-    if (!duplicated.isEmpty()) {
+    if (!served.isEmpty()) {
+      advice =
+          "It serves slots %s, which another group owns too, and a resolution on this group would delete their rows as well. End the dispute about those first."
+              .formatted(served);
+    } else if (!duplicated.isEmpty()) {
       advice =
           "It has a copy of slots %s, which another group owns. Run claim-slots --resolve-disputes for each group whose copy is to be deleted."
               .formatted(duplicated);
@@ -119,7 +158,7 @@ final class ReleaseAnalysis {
           "To serve those rows and delete this group's, run claim-slots --group %s --resolve-disputes, and then %s."
               .formatted(view.group(), String.join(" and ", claimCommands));
     } else {
-      advice = "Run status for all groups once each has a leader and their moves have ended.";
+      advice = REPEAT_ADVICE;
     }
     problems.add(
         createProblem(

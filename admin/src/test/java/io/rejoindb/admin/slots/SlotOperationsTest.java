@@ -378,6 +378,57 @@ class SlotOperationsTest {
   }
 
   @Test
+  void statusAdvisesDeletingRetainedRowsOnlyIfThatDeletesNoOtherSlots() {
+    retainRows();
+    assertThat(describeProblem(Problem.Kind.RETAINED_ROWS)).endsWith("deletes them.");
+
+    cluster.setLeader(new GroupId(2), null);
+    assertThat(describeProblem(Problem.Kind.RETAINED_ROWS)).doesNotContain("--resolve-disputes");
+
+    claimSlotsOfTarget();
+    assertThat(describeProblem(Problem.Kind.RETAINED_ROWS))
+        .contains("its copy of slots 6000-6009")
+        .doesNotContain("--resolve-disputes");
+  }
+
+  @Test
+  void statusSeparatesTheServedSlotsOfAGroupThatRefusesOthers() {
+    claimSlotsOfTarget();
+    SlotOwnership ownership = source.slots.ownership();
+    source.slots = new SlotsReport(SOURCE, true, ownership, List.of(), false, SLOTS);
+    assignAtTarget(SlotAssignment.computeAdoptionEpoch(0), null);
+
+    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
+        .contains("It serves slots 6000-6009")
+        .doesNotContain("--resolve-disputes");
+  }
+
+  @Test
+  void plansNoMoveOfSlotsWithTwoOwners() {
+    assignAtTarget(1, null);
+    var planner = new MovePlanner(cluster.client, () -> FakeCluster.createPoller(Duration.ZERO));
+
+    assertThatThrownBy(() -> planner.planMove(SLOTS, new GroupId(2)))
+        .hasMessageContaining("the dispute about slots 0-9");
+    assertThat(planner.planMove(SlotSet.ofRange(10, 19), TARGET).moves()).hasSize(1);
+  }
+
+  @Test
+  void findsNoOwnerThatWouldRefuseAScan() {
+    claimSlotsOfTarget();
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
+    SlotSet undisputed = SlotSet.ofRange(7000, 7000);
+
+    assertThatThrownBy(() -> OwnershipSurvey.waitForOwners(cluster.client, undisputed, poller))
+        .hasMessageContaining("the dispute about slots 6000-6009");
+    assertThat(OwnershipSurvey.waitForOwners(cluster.client, SLOTS, poller)).hasSize(1);
+
+    setSourceOwnership(source.slots.ownership().withNeedsConfirmation(true));
+    assertThatThrownBy(() -> OwnershipSurvey.waitForOwners(cluster.client, SLOTS, poller))
+        .hasMessageContaining("group 0 to confirm");
+  }
+
+  @Test
   void claimsScatteredSlotsInPartsThatFitInAnHttpRequest() {
     SlotSet scattered = createScatteredSlots();
     List<SlotSet> parts = new ArrayList<>();
@@ -430,12 +481,35 @@ class SlotOperationsTest {
         new SlotsReport(TARGET, true, ownership.assignSlots(SLOTS, epoch, null), List.of());
   }
 
-  private void disputeReleasedSlots() {
+  private void retainRows() {
     SlotOwnership released = source.slots.ownership().assignSlots(SLOTS, 1, TARGET);
     setSourceOwnership(released.withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
     setTargetEpoch(SlotAssignment.startGeneration(1, 1));
+  }
+
+  private void disputeReleasedSlots() {
+    retainRows();
+    disputeAtTarget(SLOTS);
+  }
+
+  private void claimSlotsOfTarget() {
+    SlotSet claimed = SlotSet.ofRange(6000, 6009);
+    long epoch = SlotAssignment.computeAdoptionEpoch(0);
+    setSourceOwnership(source.slots.ownership().assignSlots(claimed, epoch, null));
+    disputeAtTarget(claimed);
+  }
+
+  private String describeProblem(Problem.Kind kind) {
+    return cluster.client.getStatus().problems().stream()
+        .filter(problem -> problem.kind() == kind)
+        .findFirst()
+        .orElseThrow()
+        .reason();
+  }
+
+  private void disputeAtTarget(SlotSet slots) {
     FakeProcess target = cluster.getProcess("orders-1-0");
-    target.slots = new SlotsReport(TARGET, true, target.slots.ownership(), List.of(), false, SLOTS);
+    target.slots = new SlotsReport(TARGET, true, target.slots.ownership(), List.of(), false, slots);
   }
 
   private void emptyTarget() {

@@ -9,6 +9,7 @@ import io.rejoindb.cli.backup.RestoredStore;
 import io.rejoindb.client.Command;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -73,8 +74,7 @@ public record RecordRestore(
         List<SlotOwnership> scannedOwners = List.of();
         List<SlotOwnership> owners = findLiveOwners(admin, store);
         while (!owners.equals(scannedOwners)) {
-          owners.forEach(owner ->
-              deleteOtherKeys(owner.getOwnedSlots().ranges().getFirst().first(), store, writer));
+          owners.forEach(owner -> deleteOtherKeys(owner, store, writer));
           counts = writer.flush();
           scannedOwners = owners;
           owners = findLiveOwners(admin, store);
@@ -89,15 +89,18 @@ public record RecordRestore(
 
   private List<SlotOwnership> findLiveOwners(AdminClient admin, RestoredStore store) {
     return OwnershipSurvey.waitForOwners(
-        admin,
-        store.getOwnedSlots().intersect(selection.getSlots()),
-        new Poller(SURVEY_TIMEOUT, options.progress()));
+        admin, getSelectedSlots(store), new Poller(SURVEY_TIMEOUT, options.progress()));
   }
 
-  /**
-   * Deletes the selected keys that the owner of {@code routingSlot} has and {@code store} lacks.
-   */
-  private void deleteOtherKeys(int routingSlot, RestoredStore store, RecordWriter writer) {
+  private SlotSet getSelectedSlots(RestoredStore store) {
+    return store.getOwnedSlots().intersect(selection.getSlots());
+  }
+
+  /** Deletes the selected keys that {@code owner} has and {@code store} lacks. */
+  private void deleteOtherKeys(SlotOwnership owner, RestoredStore store, RecordWriter writer) {
+    // Only the selected slots are known to have no second owner.
+    int routingSlot =
+        owner.getOwnedSlots().intersect(getSelectedSlots(store)).ranges().getFirst().first();
     String pattern = selection.prefix().replaceAll("[*?\\[\\]\\\\]", "\\\\$0") + "*";
     String cursor = "0";
     do {
