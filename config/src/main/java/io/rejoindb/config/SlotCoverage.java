@@ -16,10 +16,13 @@ public record SlotCoverage(
     SlotSet orphaned, SlotSet duplicated, SlotSet inTransit, SlotSet disputed) {
   public static SlotCoverage compute(Map<GroupId, SlotOwnership> ownershipByGroup) {
     BitSet owned = new BitSet();
+    BitSet covered = new BitSet();
     SlotSet duplicated = SlotSet.EMPTY;
     SlotSet inTransit = SlotSet.EMPTY;
     for (SlotOwnership ownership : ownershipByGroup.values()) {
-      BitSet slots = findCoveredSlots(ownership, ownershipByGroup.values());
+      covered.or(findCoveredSlots(ownership, ownershipByGroup.values()));
+      // A restore makes no confirmation, so an outdated copy is a second owner too.
+      BitSet slots = ownership.getOwnedSlots().toBits();
       if (slots.intersects(owned)) {
         duplicated = duplicated.union(SlotSet.ofBits(owned).intersect(SlotSet.ofBits(slots)));
       }
@@ -33,7 +36,7 @@ public record SlotCoverage(
       }
     }
     return new SlotCoverage(
-        SlotSet.ALL.subtract(SlotSet.ofBits(owned)).subtract(inTransit),
+        SlotSet.ALL.subtract(SlotSet.ofBits(covered)).subtract(inTransit),
         duplicated,
         inTransit,
         SlotSet.EMPTY);

@@ -95,6 +95,16 @@ class MovedSlotsRestoreTest {
   }
 
   @Test
+  void anUnconfirmedCopyCountsAsASecondOwner() throws IOException {
+    ArchivedCluster.Group recovered = cluster.getGroup(0);
+    recovered.setOwnership(recovered.getOwnership().withNeedsConfirmation(true), 3);
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(1), cluster.getGroup(2), 4, 4);
+    archiveAllGroups(10);
+
+    assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("have no single owner");
+  }
+
+  @Test
   void aLongMoveIsRefusedOnlyForItsGroups() throws IOException {
     moveSlots(8);
 
