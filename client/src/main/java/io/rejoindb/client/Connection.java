@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MIN_BACKLOG_COUNT = 16;
 
   /** The connect timeout of each IP address of a name but the last. */
   private static final int NEXT_ADDRESS_DELAY_MILLIS = 1_000;
@@ -44,6 +45,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final BiConsumer<Connection, Throwable> closeListener;
   private final ReplyReader replyReader = new ReplyReader();
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
+  private final ArrayDeque<Request> priorityRequests = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
 
@@ -163,10 +165,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Queues a request. All requests queued in one pass of the event loop share a system call. */
   void send(Request request) {
+    enqueueRequest(unsent, request);
+  }
+
+  /** Queues an internal request ahead of the unsent ones of {@link #send}. */
+  void sendWithPriority(Request request) {
+    enqueueRequest(priorityRequests, request);
+  }
+
+  private void enqueueRequest(ArrayDeque<Request> queue, Request request) {
     if (getPendingCount() == 0) {
       lastProgressNanos = System.nanoTime();
     }
-    unsent.add(request);
+    queue.add(request);
     scheduleFlush();
   }
 
@@ -184,7 +195,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     try {
-      while (!unsent.isEmpty() && ready.isWritable()) {
+      while (!(unsent.isEmpty() && priorityRequests.isEmpty()) && ready.isWritable()) {
+        while (!priorityRequests.isEmpty()) {
+          unsent.addFirst(priorityRequests.removeLast());
+        }
         sendBatch(ready);
       }
     } catch (RuntimeException | Error failure) {
@@ -250,7 +264,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   int getPendingCount() {
-    return unsent.size() + inFlight.size();
+    return priorityRequests.size() + unsent.size() + inFlight.size();
+  }
+
+  /** Returns whether many requests are pending, or the socket's buffer is full. */
+  boolean hasBacklog() {
+    return getPendingCount() >= MIN_BACKLOG_COUNT || (channel != null && !channel.isWritable());
   }
 
   /** Returns how long requests have waited without any progress, or 0 if there are none. */
@@ -290,6 +309,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     while (!inFlight.isEmpty()) {
       inFlight.remove().onConnectionClosed(true, cause);
+    }
+    while (!priorityRequests.isEmpty()) {
+      priorityRequests.remove().onConnectionClosed(false, cause);
     }
     while (!unsent.isEmpty()) {
       unsent.remove().onConnectionClosed(false, cause);

@@ -42,7 +42,7 @@ final class GroupConnections {
     if (connection != null && connection.address.equals(leader)) {
       standbyConnections.remove(trafficClass);
       // The watermark has advanced since the handshake. A mismatch fails the calls that follow.
-      connection.send(
+      connection.sendWithPriority(
           Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));
     } else {
       connection = openConnection(leader);

@@ -68,10 +68,17 @@ final class GroupRefresher {
     isStale = false;
   }
 
-  /** Refreshes at a confirmed leader. The refresh is due again if {@code connection} closes. */
-  void sendRequests(Connection connection) {
+  /**
+   * Refreshes at a confirmed leader, on the read connection if {@code preferredConnection} has a
+   * backlog. The refresh is due again if its connection closes.
+   */
+  void sendRequests(Connection preferredConnection) {
+    Connection connection =
+        preferredConnection.hasBacklog()
+            ? connections.getOrOpen(TrafficClass.READ, preferredConnection.address)
+            : preferredConnection;
     isStale = false;
-    connection.send(
+    connection.sendWithPriority(
         Request.createInternal(
             ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark, this::markStale));
     long nowNanos = System.nanoTime();

@@ -349,6 +349,27 @@ class RejoinClientTest {
     assertThat(second.standbySockets).isNotEmpty().noneMatch(Socket::isClosed);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100_000})
+  void refreshesTheWatermarkDuringABacklogOfWrites(int valueBytes) throws InterruptedException {
+    Command<Boolean> write = Commands.set("key", new byte[valueBytes]);
+    client.execute(WRITE);
+    // The handshake sends one, and the refresh after that write ends with the second.
+    waitUntil(() -> first.countCommands("RJ.STANDBY") >= 2);
+    first.isSilent = true;
+    first.script.add(Reply.OK);
+    first.commitIndex = 9;
+
+    for (int count = 0; count < 100; count++) {
+      client.submit(write);
+    }
+
+    long deadlineNanos = System.nanoTime() + GroupConnections.SILENCE_TIMEOUT_NANOS * 4 / 5;
+    waitUntil(() ->
+        client.getWatermarks().get(0).commitIndex() == 9 || System.nanoTime() - deadlineNanos > 0);
+    assertThat(client.getWatermarks().get(0).commitIndex()).isEqualTo(9);
+  }
+
   @Test
   void refreshesABusyGroupAboutOncePerDelay() {
     while (first.countCommands("RJ.WATERMARK") == 0) {

@@ -1,0 +1,16 @@
+# The Java client's watermark stood still during a burst of writes
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A client submitted 50,000 writes of 30 kB. After 2.5 s, thousands were acknowledged, but the watermark was from before the burst.
+All members then started on earlier copies of their volumes, and the client read an old value instead of getting `ROLLEDBACK`.
+
+**Cause.** `RJ.WATERMARK` waited behind all queued calls of its connection.
+
+**Fix.** If that connection has a backlog, the refresh uses the read connection. On either, it goes ahead of the unsent calls. So does the `RJ.SESSION` of a promoted standby connection, which must precede it.
+
+**Cost.** A client that only writes, with 16 or more calls pending on a connection, opens a second connection to the leader and to the standby.
+
+**Limit.** The refresh still waits for the reads that have already been sent.
+
+**Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites`.
