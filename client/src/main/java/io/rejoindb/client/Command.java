@@ -39,7 +39,7 @@ public final class Command<T> {
       @Nullable Duration timeout,
       boolean hasLargeReply,
       @Nullable Integer slot) {
-    if (arguments.length < 2) {
+    if (arguments.length < (kind == Kind.READ ? 1 : 2)) {
       throw new IllegalArgumentException("arguments must start with a command name and a key");
     }
     this.arguments = arguments;
@@ -130,6 +130,9 @@ public final class Command<T> {
   }
 
   byte[] getKey() {
+    if (arguments.length < 2) {
+      throw new IllegalArgumentException(this + " has no key, and needs withSlot");
+    }
     boolean hasKeyAtIndexTwo = arguments.length > 2 && (hasName("MSETEX") || hasName("MEMORY"));
     return arguments[hasKeyAtIndexTwo ? 2 : 1];
   }

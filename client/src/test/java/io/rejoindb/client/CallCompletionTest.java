@@ -17,11 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each call ends once, by its deadline, with its own outcome, whatever is thrown. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -42,6 +44,19 @@ class CallCompletionTest {
   void stopServer() throws IOException {
     client.close();
     server.close();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/java-client-api-gaps.md",
+      withExceptions = AssertionError.class)
+  void closedClientDefersOneOfItsRefusals() {
+    client.close();
+
+    assertThat(
+            Stream.generate(() -> client.submit(WRITE).isDone())
+                .limit(InlineRefusals.DEFERRAL_INTERVAL))
+        .contains(false);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakeTest extends FrontendTestBase {
   @Test
@@ -102,6 +103,18 @@ class HandshakeTest extends FrontendTestBase {
             client.callAll("AUTH " + getPassword(AccessRole.ADMINISTRATOR), "DBSIZE", "FLUSHALL"))
         .containsExactly("OK", "1", "OK");
     assertThat(client.callAll("RESET", "GET b").getLast()).startsWith("-NOAUTH");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/java-client-api-gaps.md",
+      withExceptions = AssertionError.class)
+  void readOnlyUserRunsATransactionOfReads() throws IOException {
+    startServer(FrontendFixture.LONG_TIMEOUTS, true);
+    server.replica.startServing();
+    client.call("AUTH readonly " + getPassword(AccessRole.READ_ONLY));
+
+    assertThat(client.call("RJ.TXN b DO 2 GET b")).isEqualTo("[1, [nil]]");
   }
 
   @Test
