@@ -210,15 +210,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public Reply adaptReadRedirection(Request read, Reply redirection) {
-    return client.transaction.replaceWatchedRedirection(
-        read.getSlot(),
+    Reply adapted =
         client.readRedirects.adaptRedirection(
-            (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT));
+            (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
+    return client.transaction.replaceWatchedRedirection(
+        read.getSlot(), NodeRedisRedirects.adaptRedirection(client, read, adapted));
   }
 
   @Override
   public Reply adaptWriteRedirection(Request write, Reply redirection) {
-    return client.transaction.replaceWatchedRedirection(write.getSlot(), redirection);
+    return client.transaction.replaceWatchedRedirection(
+        write.getSlot(), NodeRedisRedirects.adaptRedirection(client, write, redirection));
   }
 
   @Override

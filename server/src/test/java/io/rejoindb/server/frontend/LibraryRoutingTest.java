@@ -91,6 +91,25 @@ class LibraryRoutingTest extends FrontendTestBase {
     assertThat(client.call(command)).startsWith(expectedPrefix);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "node-redis, DBSIZE, -ASK 0",
+    "node-redis(tag), KEYS *, -ASK 0",
+    "node-redis, FLUSHALL, -ASK 0",
+    "node-redis, scan 0, -MOVED 0",
+    "node-redis, GET b, -MOVED 3300",
+    "node-redis, SET b 1, -MOVED 3300",
+    "jedis, DBSIZE, -MOVED 0"
+  })
+  void redirectsACommandWithoutAKeyOfNodeRedisWithAsk(
+      String libraryName, String command, String expectedPrefix) throws IOException {
+    startFollower();
+    server.setLeader("orders-0-1");
+    client.call("CLIENT SETINFO LIB-NAME " + libraryName);
+
+    assertThat(client.call(command)).isEqualTo(expectedPrefix + " 127.0.0.1:7003");
+  }
+
   /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */
   private List<Integer> fetchNodeCounts() throws IOException {
     client.send("CLUSTER SLOTS");
