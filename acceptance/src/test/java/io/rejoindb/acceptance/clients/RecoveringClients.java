@@ -19,6 +19,7 @@ import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactor
 import org.springframework.data.redis.core.StringRedisTemplate;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.builders.ClusterClientBuilder;
 
 /** Java clients with the settings that {@code docs/clients.md} gives for failures. */
 final class RecoveringClients {
@@ -42,11 +43,21 @@ final class RecoveringClients {
   private RecoveringClients() {}
 
   static CounterClient connectJedis(List<Address> seeds) {
-    var client = createJedisClient(seeds);
+    var client = createRefreshingJedisClient(seeds);
     return new CounterClient(client::incr, client);
   }
 
+  static redis.clients.jedis.RedisClusterClient createRefreshingJedisClient(List<Address> seeds) {
+    return createJedisBuilder(seeds).topologyRefreshPeriod(Duration.ofSeconds(1)).build();
+  }
+
+  /** Omits the periodic refresh, for tests that need an outdated slot map. */
   static redis.clients.jedis.RedisClusterClient createJedisClient(List<Address> seeds) {
+    return createJedisBuilder(seeds).build();
+  }
+
+  private static ClusterClientBuilder<redis.clients.jedis.RedisClusterClient> createJedisBuilder(
+      List<Address> seeds) {
     boolean hasShortTimeouts = System.getenv(ClientLibrary.SHORT_TIMEOUTS_VARIABLE) != null;
     return redis.clients.jedis.RedisClusterClient.builder()
         .nodes(
@@ -58,8 +69,7 @@ final class RecoveringClients {
                 .connectionTimeoutMillis(500)
                 .socketTimeoutMillis(hasShortTimeouts ? 1_000 : 3_000)
                 .build())
-        .maxTotalRetriesDuration(Duration.ofSeconds(hasShortTimeouts ? 4 : 10))
-        .build();
+        .maxTotalRetriesDuration(Duration.ofSeconds(hasShortTimeouts ? 4 : 10));
   }
 
   static CounterClient connectLettuce(List<Address> seeds) {

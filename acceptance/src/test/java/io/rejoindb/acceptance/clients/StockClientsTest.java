@@ -215,12 +215,58 @@ class StockClientsTest {
     assertThat(runNodeScriptAroundMove("unawaited-calls-after-move.js")).isEqualTo("1,2");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the library sends the second call to the new owner before it resends the first",
+      withExceptions = AssertionError.class)
+  void nodeRedisKeepsTheOrderOfUnawaitedCallsInASlotMove() throws Exception {
+    assertThat(runNodeScriptAroundMove("node-redis-calls-after-move.js")).isEqualTo("1,2");
+  }
+
   private String runNodeScriptAroundMove(String scriptName) throws Exception {
     LocalCluster cluster = startStableCluster();
     MemberName leader = cluster.waitForLeader(LAYOUT.getGroups().getFirst());
     String seed = cluster.getAddresses().getAddress(leader).toString();
     var command = ClientLibrary.createNodeCommand(scriptName, seed).toList();
     return runAroundChange(command, () -> moveSlots(cluster, "3000-3999", 1));
+  }
+
+  @Test
+  void jedisPipelinesFindTheNewOwnerWithoutASingleCommand() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    try (var client = RecoveringClients.createRefreshingJedisClient(getAddresses(cluster))) {
+      moveSlots(cluster, "3000-3999", 1);
+
+      Conditions.waitUntil(
+          "a pipeline without MOVED",
+          () -> {
+            try (var pipeline = client.pipelined()) {
+              var response = pipeline.incr("b");
+              pipeline.sync();
+              return response.get() == 1;
+            } catch (JedisMovedDataException _) {
+              return false;
+            }
+          });
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library routes each command by the slot map of the moment",
+      withExceptions = AssertionError.class)
+  void jedisPipelineHasNoHoleAfterATopologyRefresh() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    try (var client = RecoveringClients.createJedisClient(getAddresses(cluster))) {
+      try (var pipeline = client.pipelined()) {
+        pipeline.append("b", "1");
+        moveSlots(cluster, "3000-3999", 1);
+        client.exists("b"); // Its MOVED reloads the slot map.
+        pipeline.append("b", "2");
+      }
+
+      assertThat(client.get("b")).isNotEqualTo("2");
+    }
   }
 
   @Test
