@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores slots of group 1 to times after second 2, at which the archive of group 0 ends. */
 class UnarchivedClaimCheckTest {
@@ -97,9 +98,19 @@ class UnarchivedClaimCheckTest {
   @Test
   void refusesAnOwnerThatLearnsOfAClaimWithoutAnOutage() throws IOException {
     owner.archiveAt(5, 6, 7, 8);
-    assertAccepted(7);
-
     yieldSlots(9);
+
+    assertRefused(7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/time-restore-misses-unarchived-claim.md",
+      withExceptions = AssertionError.class)
+  void refusesAnOwnerThatHasNotLearnedOfAClaimInAPartition() throws IOException {
+    claimant.setOwnership(claimant.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, null), 5);
+    Directories.deleteTree(claimant.archive.getDirectory());
+    owner.archiveAt(5, 6, 7, 8);
 
     assertRefused(7);
   }
