@@ -33,6 +33,10 @@ final class ClusterCommands {
    */
   private static Reply describeSlots(ClientState client) {
     TopologyReplies replies = client.context.topologyReplies();
+    // node-redis follows no ASK in a pipeline, and loads its slot map without READONLY.
+    if (client.libraryName.startsWith("node-redis")) {
+      return replies.getLeaderLastSlots();
+    }
     boolean splitsPipelines =
         client.readRedirects.isReadOnly()
             && client.libraryName.startsWith("redis-py")

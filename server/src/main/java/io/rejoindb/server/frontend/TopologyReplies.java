@@ -47,6 +47,9 @@ final class TopologyReplies {
       new CachedReply<>(TopologyReplies::createSlotsEntries, TopologyReplies::assembleSlots);
   private final CachedReply<List<SlotsEntry>> leaderSlots =
       new CachedReply<>(TopologyReplies::createLeaderSlotsEntries, TopologyReplies::assembleSlots);
+  private final CachedReply<List<SlotsEntry>> leaderLastSlots =
+      new CachedReply<>(
+          state -> createLeaderSlotsEntries(state).reversed(), TopologyReplies::assembleSlots);
   private final CachedReply<Reply> shards = new CachedReply<>(this::createShard, Reply::array);
   private final CachedReply<String> nodes =
       new CachedReply<>(
@@ -66,6 +69,11 @@ final class TopologyReplies {
    */
   Reply getLeaderSlots() {
     return leaderSlots.getReply();
+  }
+
+  /** Like {@link #getLeaderSlots}, for node-redis, which routes by a range's last entry. */
+  Reply getLeaderLastSlots() {
+    return leaderLastSlots.getReply();
   }
 
   Reply getShards() {

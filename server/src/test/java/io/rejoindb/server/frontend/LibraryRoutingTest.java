@@ -46,6 +46,7 @@ class LibraryRoutingTest extends FrontendTestBase {
     "redis-py, 7.4.0, READONLY, '[1, 3, 1, 3]'",
     "redis-py, 7.4.0, READWRITE, '[3, 3]'",
     "redis-py, 5.0.8, READONLY, '[3, 3]'",
+    "node-redis, 6.4.0, READWRITE, '[3, 1, 3, 1]'",
     "ioredis, 6.2.0, READONLY, '[3, 3]'"
   })
   void givesRedisPyNoFollowerToReadFrom(
