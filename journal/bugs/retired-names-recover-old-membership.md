@@ -8,7 +8,7 @@ They recovered the old membership, served an old value, and acknowledged writes 
 **Cause.** A recovery accepts an empty volume or a declaration for a minority of the seats in its log's membership. A retired name is such a seat for ever, and the fault bound does not count it.
 
 **Fix.** No volume that takes part knows better, so the evidence must come from outside. A recovery with a declared or non-matching member now waits for the names that the address file [of any reporting process](outdated-address-file-recovers-old-membership.md) lists
-beyond its membership and the original layout. It also [waits for the witness](detached-intact-volume.md), whose later position vetoes it.
+beyond its membership, [also those of the original layout](returned-initial-name-is-not-awaited.md). It also [waits for the witness](detached-intact-volume.md), whose later position vetoes it.
 Waiting in every recovery was rejected: a spare or retired name in the file would stop a plain cold start.
 
 A template lists no names, and every file may be outdated. So such a recovery also waits until other groups have answered with their watermarks, which lie beyond the replacement.

@@ -122,8 +122,8 @@ public final class AdminClient {
   }
 
   /**
-   * Returns the names beyond the layout that the processes of {@code views} know, from their
-   * address files and from gossip. An address template lists none.
+   * Returns the names of members that the processes of {@code views} know, from their address files
+   * and from gossip. An address template lists none.
    */
   public List<MemberName> fetchAddedMembers(List<GroupView> views) {
     List<GroupView.Responder> responders =

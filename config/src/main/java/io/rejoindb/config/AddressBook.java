@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class AddressBook implements MemberDirectory {
   private final String template;
   private volatile ClusterLayout layout;
   private volatile Map<MemberName, Address> listedAddresses = Map.of();
+  private volatile Map<GroupId, List<MemberName>> listedMembersByGroup = new ConcurrentHashMap<>();
 
   /** Includes the names that the file no longer lists, because it may be incompletely written. */
   private final Map<MemberName, Address> lastListedAddresses = new ConcurrentHashMap<>();
@@ -125,9 +127,17 @@ public final class AddressBook implements MemberDirectory {
     return addresses;
   }
 
-  /** Returns the data members of {@code group} that the file lists beyond those of the layout. */
+  /**
+   * Returns the data members of {@code group} that the file lists. Those of the layout count too,
+   * because {@code replace-member} can add them again.
+   */
   public List<MemberName> listAddedMembers(GroupId group) {
-    return listReplacementNames(group).stream().filter(this::isListed).toList();
+    return listedMembersByGroup.computeIfAbsent(
+        group,
+        id ->
+            Stream.concat(layout.getMembers(id).stream(), listReplacementNames(id).stream())
+                .filter(this::isListed)
+                .toList());
   }
 
   /**
@@ -147,6 +157,7 @@ public final class AddressBook implements MemberDirectory {
     listedAddresses = AddressFile.readAddresses(file);
     lastListedAddresses.putAll(listedAddresses);
     addReplacementNames(listedAddresses.keySet());
+    listedMembersByGroup = new ConcurrentHashMap<>();
     loadedVersion = version;
     return !listedAddresses.equals(previousAddresses);
   }

@@ -65,13 +65,13 @@ class AddressBookTest {
   }
 
   @Test
-  void listsOnlyTheDataMembersThatTheLayoutLacks() throws IOException {
+  void listsOnlyTheGroupsDataMembersOfTheFile() throws IOException {
     Path file =
         writeAddresses(
             "orders-0-0 db1:7000\norders-0-3 db2:7000\norders-1-3 db3:7000\norders-witness-0 db4:7000");
 
     assertThat(AddressBook.open(createConfig(""), file).listAddedMembers(new GroupId(0)))
-        .containsExactly(new MemberName("orders-0-3"));
+        .containsExactly(FIRST, new MemberName("orders-0-3"));
   }
 
   @Test

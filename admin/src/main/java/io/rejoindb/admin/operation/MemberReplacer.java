@@ -112,8 +112,7 @@ public final class MemberReplacer {
    */
   private static List<MemberName> listMembersWithoutSuccessor(
       GroupView view, MemberName oldName, MemberName newName) {
-    if (view.layout().getGroups().size() > 1
-        || view.layout().getMembers(view.group()).contains(newName)) {
+    if (view.layout().getGroups().size() > 1 || newName.equals(oldName)) {
       return List.of();
     }
     return view

@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param trustsWitness the process's {@link Timing#trustsWitness}; never before peer protocol 3
  * @param awaitedMembers the members whose reports its own recovery lacks; empty before peer
  *     protocol 3
- * @param addedMembers the data members that its address file lists beyond the layout; empty before
- *     peer protocol 3
+ * @param addedMembers the data members that its address file lists; empty before peer protocol 3
  * @param addressUnconfirmed whether it is not {@link Reachability#REACHABLE}; never before peer
  *     protocol 3
  */

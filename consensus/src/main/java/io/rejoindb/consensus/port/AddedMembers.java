@@ -7,9 +7,6 @@ import java.util.List;
 public interface AddedMembers {
   AddedMembers NONE = List::of;
 
-  /**
-   * Returns the group's data members that the address file lists, and its layout does not. Each
-   * tick calls it.
-   */
+  /** Returns the group's data members that the address file lists. Each tick calls it. */
   List<MemberName> listNames();
 }
