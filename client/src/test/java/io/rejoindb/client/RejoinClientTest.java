@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routing, retries and failure types, against scripted servers. The first is the leader. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -98,6 +99,21 @@ class RejoinClientTest {
       assertThat(client.execute(WRITE)).isOne();
 
       waitUntil(() -> client.getWatermarks().contains(new Watermark(0, "history", 1, 123)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The watermark of an earlier release's leader has no slot epochs",
+      withExceptions = AssertionError.class)
+  void rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs() throws Exception {
+    try (FakeServer formerOwner = new FakeServer()) {
+      client.execute(WRITE);
+      waitUntil(() -> !client.getWatermarks().isEmpty());
+      listServers().forEach(server -> server.commitIndex = 1);
+      first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + formerOwner.getAddress()));
+
+      assertThatThrownBy(() -> client.execute(READ)).hasMessageContaining("ROLLEDBACK");
     }
   }
 

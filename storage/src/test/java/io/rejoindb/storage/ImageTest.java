@@ -112,8 +112,10 @@ class ImageTest {
         .containsExactly(Disk.LOCK_FILE, "data-1", "identity-a", "identity-b");
   }
 
-  @Test
-  void aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled(boolean hasEndMark)
+      throws IOException {
     stageImage(source.volume.exportImage(true));
     String logDirectory = "data-2/log";
     List<String> segmentNames =
@@ -125,11 +127,13 @@ class ImageTest {
       lastUsedOffset--;
     }
     flipBit(segment, lastUsedOffset);
-    Files.delete(segment.resolveSibling("newest-segment")); // Opening would notice the loss.
+    if (!hasEndMark) {
+      Files.delete(segment.resolveSibling("newest-segment"));
+    }
 
     assertThatThrownBy(target.volume::installImage)
         .isInstanceOf(CorruptDataException.class)
-        .hasMessageContaining("was staged");
+        .hasMessageContaining(hasEndMark ? "batches were synced up to" : "was staged");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 enum ClientLibrary {
   REJOINDB,
   JEDIS,
+  JEDIS_WITH_TOPOLOGY_REFRESH,
   LETTUCE,
   SPRING_DATA_REDIS,
   IOREDIS,
@@ -37,7 +38,8 @@ enum ClientLibrary {
   List<String> createCommand(List<Address> seeds) throws IOException {
     Stream<String> program =
         switch (this) {
-          case REJOINDB, JEDIS, LETTUCE, SPRING_DATA_REDIS -> createJavaCommand();
+          case REJOINDB, JEDIS, JEDIS_WITH_TOPOLOGY_REFRESH, LETTUCE, SPRING_DATA_REDIS ->
+              createJavaCommand();
           case IOREDIS -> createNodeCommand("increment.js", "ioredis");
           case NODE_REDIS -> createNodeCommand("increment.js", "node-redis");
           case REDIS_PY -> createPythonCommand("increment.py");

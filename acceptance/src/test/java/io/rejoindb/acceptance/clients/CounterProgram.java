@@ -33,6 +33,7 @@ final class CounterProgram {
     return switch (library) {
       case REJOINDB -> RecoveringClients.connectJavaClient(seeds);
       case JEDIS -> RecoveringClients.connectJedis(seeds);
+      case JEDIS_WITH_TOPOLOGY_REFRESH -> RecoveringClients.connectRefreshingJedis(seeds);
       case LETTUCE -> RecoveringClients.connectLettuce(seeds);
       case SPRING_DATA_REDIS -> RecoveringClients.connectSpring(seeds);
       default -> throw new IllegalArgumentException(library + " is not a Java library");

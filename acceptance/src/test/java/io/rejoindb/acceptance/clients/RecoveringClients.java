@@ -43,6 +43,11 @@ final class RecoveringClients {
   private RecoveringClients() {}
 
   static CounterClient connectJedis(List<Address> seeds) {
+    var client = createJedisClient(seeds);
+    return new CounterClient(client::incr, client);
+  }
+
+  static CounterClient connectRefreshingJedis(List<Address> seeds) {
     var client = createRefreshingJedisClient(seeds);
     return new CounterClient(client::incr, client);
   }
@@ -51,7 +56,7 @@ final class RecoveringClients {
     return createJedisBuilder(seeds).topologyRefreshPeriod(Duration.ofSeconds(1)).build();
   }
 
-  /** Omits the periodic refresh, for tests that need an outdated slot map. */
+  /** Omits the periodic refresh, which only pipelines need. */
   static redis.clients.jedis.RedisClusterClient createJedisClient(List<Address> seeds) {
     return createJedisBuilder(seeds).build();
   }

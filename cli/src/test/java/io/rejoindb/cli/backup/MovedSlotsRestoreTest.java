@@ -139,10 +139,29 @@ class MovedSlotsRestoreTest {
   @ValueSource(ints = {4, 10})
   void volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex(int archiveEndSeconds)
       throws IOException {
+    assertVolumesAreRestoredToOneIndex(archiveEndSeconds, 3, 4, 5, 6, 7, 10);
+  }
+
+  @Test
+  void aTimeIsRestoredAfterAnArchiverPause() throws IOException {
+    assertVolumesAreRestoredToOneIndex(/* archiveEndSeconds= */ 10, 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A pause in the owners' archives may be an outage in which group 2 claimed slots",
+      withExceptions = AdminException.class)
+  void aTimeIsRestoredAfterAnArchiverPauseBeyondTheArchiveOfAGroupWithoutSlots()
+      throws IOException {
+    assertVolumesAreRestoredToOneIndex(/* archiveEndSeconds= */ 4, 10);
+  }
+
+  private void assertVolumesAreRestoredToOneIndex(
+      int archiveEndSeconds, double... ownerFrameSeconds) throws IOException {
     Path outdatedCopy = directory.resolve("copy");
     Directories.copyTree(backups, outdatedCopy);
-    cluster.getGroup(0).archiveAt(3, 4, 5, 6, 7, 10);
-    cluster.getGroup(1).archiveAt(3, 4, 5, 6, 7, 10);
+    cluster.getGroup(0).archiveAt(ownerFrameSeconds);
+    cluster.getGroup(1).archiveAt(ownerFrameSeconds);
     cluster.getGroup(2).commitEmptyEntry().archiveAt(3, archiveEndSeconds);
     try (PortRange unusedPorts = PortRange.reserve(64)) {
       ClusterConfig config = restoreConfig(unusedPorts.getBasePort());
