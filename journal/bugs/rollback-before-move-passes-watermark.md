@@ -18,3 +18,4 @@ Disputed slots are not listed, since their resolution can leave an owner with a 
 A forced recovery that leaves a slot with another group in a lower epoch, such as one that loses a claim, gives `ROLLEDBACK` to the clients that saw the higher one. The check needs this release on both leaders.
 
 **Tests.** `JavaClientTest.clientThatNeverUsedTheSourceDetectsARollbackToBeforeAMove`, `SlotEpochsTest` and `RejoinClientTest.watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots`.
+`rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs`, expected to fail, has a leader of an earlier release.

@@ -17,3 +17,4 @@ It also refuses if the owner later logs a claim that no pause explains. A later 
 **Open.** In a partition, the archiver may reach the old owner and not the claimant. No file shows the claim until the resolution, and until then the old owner's rows are restored.
 
 **Tests.** `UnarchivedClaimCheckTest`. `MovedSlotsRestoreTest.volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex` now writes a frame each second, since its pause of 8 s counts as an outage.
+`aTimeIsRestoredAfterAnArchiverPauseBeyondTheArchiveOfAGroupWithoutSlots`, expected to fail, keeps that pause and shows the cost.
