@@ -14,8 +14,10 @@ Such data is now recorded, and the restore verifies it. The record lasts while t
 
 **Cost.** The copy replaces the partly rebuilt data.
 
-**What remains.** A second corruption during the rebuild overwrites the record, so `force-recover` overlooks the first, longer log, which stays in `set-aside-N`. No fix was attempted.
-`RecoverySourceTest.restoresTheLaterLogAfterASecondCorruptionDuringTheRebuild`, expected to fail, shows it.
+**A second corruption** during the rebuild overwrote the record, or invalidated it if the member had no history yet, so `force-recover` overlooked the first, longer log.
+The record and the status now keep each previous log that may end later. The tool checks all of them, and the member restores the latest restorable one.
+A previous log of unknown length is kept too, so a recovery can need `--lost-member` although the rebuild had completed.
+`RecoverySourceTest.restoresTheLaterLogAfterASecondCorruptionDuringTheRebuild`, the two tests after it and `RecoveryOperationsTest.considersTheLaterLogThatWasSetAsideBeforeASecondCorruption` cover it.
 
 **Tests.** `RecoverySourceTest.restoresTheLogAfterAnInterruptedRebuild` and `RecoveryOperationsTest.restoresTheLaterSetAsideLogOfAMemberWhoseRebuildWasInterrupted`.
 `RecoverySourceTest.restoresAWholeLogThatWasSetAsideWithALeader` and `restoresTheLogOnlyOverAnEarlierSnapshot` cover the related mistakes.

@@ -1,5 +1,7 @@
 package io.rejoindb.storage;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.ValueCodec;
@@ -19,6 +21,7 @@ import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogReader;
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,26 +34,84 @@ import org.slf4j.LoggerFactory;
  * @param lastPosition null if the end of the log is unknown
  * @param restorableHistory the log's history if the log may replace the store, or the store the
  *     corrupt part of the log, and otherwise null
+ * @param previous a log that was set aside before this one and may end later, or null
  */
 public record CorruptLog(
     long dataNumber,
     @Nullable HistoryId historyId,
     @Nullable LogPosition lastPosition,
-    @Nullable History restorableHistory) {
+    @Nullable History restorableHistory,
+    @Nullable CorruptLog previous) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CorruptLog.class);
   private static final String FILE_NAME = "corrupt-log";
   private static final int FORMAT_VERSION = 1;
 
-  /** Durably records the log of {@code identity}, before its data is set aside. */
+  /** Returns the restorable log that ends latest among this and the previous ones, or null. */
+  public @Nullable CorruptLog findRestorableLog() {
+    CorruptLog later = previous == null ? null : previous.findRestorableLog();
+    return later == null && restorableHistory != null ? this : later;
+  }
+
+  /**
+   * Durably records the log of {@code identity}, before its data is set aside. It keeps the
+   * recorded logs that may end after {@code lastPosition}.
+   */
   static void saveRecord(
       Disk disk, Identity identity, @Nullable LogPosition lastPosition, boolean isRestorable)
       throws IOException {
     History history = identity.state().history();
+    LogPosition knownEnd = requireNonNullElse(lastPosition, LogPosition.ZERO);
+    CorruptLog recorded =
+        filterLogs(
+            readRecord(disk, identity, knownEnd), log -> log.dataNumber != identity.dataNumber());
     if (history != null) {
+      CorruptLog previous =
+          filterLogs(
+              recorded,
+              log ->
+                  log.isLaterThan(identity.state(), knownEnd)
+                      || (log.lastPosition == null
+                          && lastPosition != null
+                          && history.id().equals(log.historyId)));
       new CorruptLog(
-              identity.dataNumber(), history.id(), lastPosition, isRestorable ? history : null)
+              identity.dataNumber(),
+              history.id(),
+              lastPosition,
+              isRestorable ? history : null,
+              previous)
+          .writeRecord(disk);
+    } else if (recorded != null) {
+      // Data without a history has no entries, but its number keeps the record valid.
+      CorruptLog previous = filterLogs(recorded, log -> !LogPosition.ZERO.equals(log.lastPosition));
+      new CorruptLog(identity.dataNumber(), recorded.historyId, LogPosition.ZERO, null, previous)
           .writeRecord(disk);
     }
+  }
+
+  private static @Nullable CorruptLog filterLogs(
+      @Nullable CorruptLog log, Predicate<CorruptLog> isKept) {
+    if (log == null) {
+      return null;
+    }
+    CorruptLog previous = filterLogs(log.previous, isKept);
+    return isKept.test(log)
+        ? new CorruptLog(
+            log.dataNumber, log.historyId, log.lastPosition, log.restorableHistory, previous)
+        : previous;
+  }
+
+  /** Durably records that {@code log}, which is this or a previous one, is not restorable. */
+  void markUnrestorable(Disk disk, CorruptLog log) throws IOException {
+    withUnrestorableLog(log.dataNumber).writeRecord(disk);
+  }
+
+  private CorruptLog withUnrestorableLog(long unrestorableNumber) {
+    return new CorruptLog(
+        dataNumber,
+        historyId,
+        lastPosition,
+        dataNumber == unrestorableNumber ? null : restorableHistory,
+        previous == null ? null : previous.withUnrestorableLog(unrestorableNumber));
   }
 
   private void writeRecord(Disk disk) throws IOException {
@@ -80,20 +141,25 @@ public record CorruptLog(
       throws IOException {
     long previousNumber = identity.dataNumber() - 1;
     try {
-      CorruptLog log = getFile(disk).readValue(CorruptLog::read);
-      return log != null
-              && (log.dataNumber == previousNumber || log.isLaterThan(identity.state(), last))
-          ? log
-          : null;
+      CorruptLog newest = getFile(disk).readValue(CorruptLog::read);
+      if (newest == null || newest.dataNumber == previousNumber) {
+        return newest;
+      }
+      // A process can end between saveRecord and the update of the identity.
+      boolean isInterrupted = newest.dataNumber == identity.dataNumber();
+      return filterLogs(
+          newest,
+          log ->
+              log.isLaterThan(identity.state(), last)
+                  || (isInterrupted && log.dataNumber != newest.dataNumber));
     } catch (CorruptDataException _) {
-      return new CorruptLog(previousNumber, null, null, null);
+      return new CorruptLog(previousNumber, null, null, null, null);
     }
   }
 
   /**
    * Durably creates {@code target} with a copy of the whole log and an empty store, or else of the
-   * store and the later entries. If both are missing or corrupt, it records that the log is not
-   * restorable, and returns false.
+   * store and the later entries. If both are missing or corrupt, it returns false.
    */
   boolean copyLog(
       DataDirectory target, StateStore.Factory stores, LogOptions options, long saltSeed)
@@ -109,7 +175,6 @@ public record CorruptLog(
       }
     } catch (CorruptDataException corrupt) {
       LOGGER.warn("Cannot restore the set-aside log: {}", corrupt.getMessage());
-      new CorruptLog(dataNumber, historyId, lastPosition, null).writeRecord(disk);
       return false;
     }
     disk.syncDirectory(target.path());
@@ -157,6 +222,9 @@ public record CorruptLog(
     out.writeNullable(log.historyId, ValueCodec::writeHistoryId);
     out.writeNullable(log.lastPosition, ValueCodec::writePosition);
     out.writeNullable(log.restorableHistory, ValueCodec::writeHistory);
+    if (log.previous != null) {
+      write(out, log.previous);
+    }
   }
 
   private static CorruptLog read(Decoder in) {
@@ -164,7 +232,8 @@ public record CorruptLog(
         in.readLong(),
         in.readNullable(ValueCodec::readHistoryId),
         in.readNullable(ValueCodec::readPosition),
-        in.readNullable(ValueCodec::readHistory));
+        in.readNullable(ValueCodec::readHistory),
+        in.hasRemainingBytes() ? read(in) : null);
   }
 
   private static ChecksummedFile getFile(Disk disk) {

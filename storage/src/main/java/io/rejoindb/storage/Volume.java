@@ -583,9 +583,10 @@ public final class Volume implements ImageProvider, Closeable {
    * #close} may follow.
    */
   public void restoreLog() throws IOException {
-    CorruptLog log = readCorruptLog();
+    CorruptLog newest = readCorruptLog();
+    CorruptLog log = newest == null ? null : newest.findRestorableLog();
     History history = log == null ? null : log.restorableHistory();
-    if (log == null || history == null || !isBehind(log)) {
+    if (newest == null || log == null || history == null || !isBehind(log)) {
       return;
     }
     discardImage();
@@ -600,6 +601,8 @@ public final class Volume implements ImageProvider, Closeable {
     }
     if (isCopied) {
       root.switchToStagedData(getState().withoutData().withHistory(history));
+    } else {
+      newest.markUnrestorable(disk, log);
     }
   }
 

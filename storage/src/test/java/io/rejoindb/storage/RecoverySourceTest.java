@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -342,9 +341,6 @@ class RecoverySourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the latest set-aside log is recorded",
-      withExceptions = AssertionError.class)
   void restoresTheLaterLogAfterASecondCorruptionDuringTheRebuild() throws IOException {
     reopenWithoutStore();
     subject.joinHistory();
@@ -354,6 +350,42 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoresTheFirstLogAfterRepeatedCorruptionsAtAStart(boolean hasHistory) throws IOException {
+    reopenWithoutStore();
+    for (int dataNumber = 2; dataNumber <= 3; dataNumber++) {
+      if (hasHistory) {
+        subject.joinHistory();
+      }
+      subject.volume.close();
+      subject.disk.deleteRecursively("data-" + dataNumber + "/log");
+      subject.reopen();
+    }
+
+    reopenAndRestoreLog();
+
+    assertThat(directory.resolve("set-aside-3")).isDirectory();
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+  }
+
+  @Test
+  void restoresTheSecondLogAndReportsTheFirstIfThatIsUnrestorable() throws IOException {
+    reopenWithoutStore();
+    damageFirstSegment("set-aside-1/log");
+    subject.joinHistory();
+    subject.volume.appendEntries(ENTRIES.subList(0, 2));
+    subject.volume.setCorruptDataAside(true);
+
+    reopenAndRestoreLog();
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES.subList(0, 2));
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::lastPosition, CorruptLog::restorableHistory)
+        .containsExactly(ENTRIES.getLast().position(), null);
   }
 
   @Test

@@ -116,12 +116,13 @@ final class DonorWait {
 
   private static boolean mayHaveLaterCorruptLog(
       ForeignVolume.Logs logs, GroupView.@Nullable Responder source) {
-    ProcessStatus.SetAsideLog log = logs.corruptLog();
-    return log != null
-        && logs.history().ancestors().stream().noneMatch(id -> id.equals(log.historyId()))
-        && !isCoveredBy(log, logs.history(), logs.lastPosition())
-        && (source == null
-            || !isCoveredBy(log, source.report().history(), source.report().lastPosition()));
+    return ProcessStatus.SetAsideLog.streamLogs(logs.corruptLog())
+        .anyMatch(log ->
+            logs.history().ancestors().stream().noneMatch(id -> id.equals(log.historyId()))
+                && !isCoveredBy(log, logs.history(), logs.lastPosition())
+                && (source == null
+                    || !isCoveredBy(
+                        log, source.report().history(), source.report().lastPosition())));
   }
 
   private static boolean isCoveredBy(

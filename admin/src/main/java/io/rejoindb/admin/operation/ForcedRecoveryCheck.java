@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,13 +100,12 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
   Optional<GroupView.Responder> findRestorableLogHolder(GroupView.@Nullable Responder source) {
     return view.getResponders().stream()
         .filter(responder -> !lostMembers.contains(responder.name()))
-        .filter(responder -> {
-          ProcessStatus.SetAsideLog log = findCorruptLog(responder);
-          return log != null
-              && log.restorable()
-              && (responder.report().history() == null || isLaterLog(log, responder))
-              && (source == null || isLaterLog(log, source));
-        })
+        .filter(responder ->
+            streamCorruptLogs(responder)
+                .anyMatch(log ->
+                    log.restorable()
+                        && (responder.report().history() == null || isLaterLog(log, responder))
+                        && (source == null || isLaterLog(log, source))))
         .findFirst();
   }
 
@@ -137,10 +137,14 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
 
   private static String describeLaterCorruptLog(
       GroupView.Responder responder, GroupView.Responder source) {
-    ProcessStatus.SetAsideLog log = findCorruptLog(responder);
-    if (log == null) {
-      return "";
-    }
+    return streamCorruptLogs(responder)
+        .map(log -> describeLaterCorruptLog(log, responder, source))
+        .distinct()
+        .collect(Collectors.joining());
+  }
+
+  private static String describeLaterCorruptLog(
+      ProcessStatus.SetAsideLog log, GroupView.Responder responder, GroupView.Responder source) {
     LogPosition last = log.lastPosition();
     if (last != null && hasSameHistory(log, source)) {
       return last.isAfter(source.report().lastPosition())
@@ -157,8 +161,10 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
         : "";
   }
 
-  private static ProcessStatus.@Nullable SetAsideLog findCorruptLog(GroupView.Responder responder) {
-    return Objects.requireNonNull(responder.observation().status()).corruptLog();
+  private static Stream<ProcessStatus.SetAsideLog> streamCorruptLogs(
+      GroupView.Responder responder) {
+    return ProcessStatus.SetAsideLog.streamLogs(
+        Objects.requireNonNull(responder.observation().status()).corruptLog());
   }
 
   private static boolean isLaterLog(ProcessStatus.SetAsideLog log, GroupView.Responder holder) {

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,9 +56,20 @@ public record ProcessStatus(
    * A log that was set aside. A component is null if it could not be read.
    *
    * @param restorable whether {@link AdminAction.RestoreLog} can copy it
+   * @param previous a log that was set aside before this one and may end later, or null
    */
   public record SetAsideLog(
-      @Nullable HistoryId historyId, @Nullable LogPosition lastPosition, boolean restorable) {}
+      @Nullable HistoryId historyId,
+      @Nullable LogPosition lastPosition,
+      boolean restorable,
+      @Nullable SetAsideLog previous) {
+    /** Returns {@code newest} and its previous logs. */
+    public static Stream<SetAsideLog> streamLogs(@Nullable SetAsideLog newest) {
+      return newest == null
+          ? Stream.empty()
+          : Stream.concat(Stream.of(newest), streamLogs(newest.previous));
+    }
+  }
 
   public ProcessStatus {
     cores = List.copyOf(cores);

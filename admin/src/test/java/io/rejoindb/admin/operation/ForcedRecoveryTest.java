@@ -200,7 +200,7 @@ class ForcedRecoveryTest {
     History history = getMember(0).history;
     var setAside =
         new ProcessStatus.SetAsideLog(
-            history.id(), setAsideIndex == null ? null : createPosition(setAsideIndex), true);
+            history.id(), setAsideIndex == null ? null : createPosition(setAsideIndex), true, null);
     var logs = new ForeignVolume.Logs(history, createPosition(offeredIndex), setAside);
     FakeProcess donor =
         refuseVolumeOfWitness(new ForeignVolume(cluster.config.getClusterId(), GROUP, logs));

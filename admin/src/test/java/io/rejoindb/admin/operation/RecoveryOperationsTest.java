@@ -21,6 +21,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -211,7 +212,7 @@ class RecoveryOperationsTest {
       process.wipe();
       process.obstacle = new RecoveryObstacle(RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "");
     }
-    cluster.getProcess("orders-0-1").corruptLog = new SetAsideLog(null, null, false);
+    cluster.getProcess("orders-0-1").corruptLog = new SetAsideLog(null, null, false, null);
     String expected = "set-aside-N on the volume of orders-0-1";
 
     var status = cluster.client.getGroupStatus(GROUP);
@@ -226,7 +227,7 @@ class RecoveryOperationsTest {
   @Test
   void refusesACorruptLogOfUnknownLengthUnlessTheSourceHasReadmittedItsMember() {
     var member = cluster.getProcess("orders-0-1");
-    member.corruptLog = new SetAsideLog(member.history.id(), null, false);
+    member.corruptLog = new SetAsideLog(member.history.id(), null, false, null);
     var source = cluster.getProcess("orders-0-3");
     source.lastIndex++;
     Membership readmitted = source.membership;
@@ -246,11 +247,32 @@ class RecoveryOperationsTest {
     var member = cluster.getProcess("orders-0-1");
     var position =
         cluster.client.observeGroup(GROUP).getResponders().getFirst().report().lastPosition();
-    member.corruptLog = new SetAsideLog(member.history.id(), position, true);
+    member.corruptLog = new SetAsideLog(member.history.id(), position, true, null);
     assertThat(findRestorableLogHolder()).isEmpty();
 
     cluster.getProcesses(GROUP).forEach(process -> process.lastIndex--);
     assertThat(findRestorableLogHolder()).contains(member.name);
+  }
+
+  @Test
+  void considersTheLaterLogThatWasSetAsideBeforeASecondCorruption() {
+    var member = cluster.getProcess("orders-0-1");
+    var historyId = member.history.id();
+    var position =
+        cluster.client.observeGroup(GROUP).getResponders().getFirst().report().lastPosition();
+    cluster.getProcesses(GROUP).forEach(process -> process.lastIndex--);
+
+    member.corruptLog =
+        new SetAsideLog(
+            historyId, LogPosition.ZERO, false, new SetAsideLog(historyId, position, true, null));
+    assertThat(findRestorableLogHolder()).contains(member.name);
+
+    member.corruptLog =
+        new SetAsideLog(
+            historyId, LogPosition.ZERO, false, new SetAsideLog(historyId, position, false, null));
+    assertThatThrownBy(
+            () -> createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ZERO, _ -> {}))
+        .hasMessageContaining("with a later log up to index " + position.index());
   }
 
   private Optional<MemberName> findRestorableLogHolder() {

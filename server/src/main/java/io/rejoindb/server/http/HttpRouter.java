@@ -166,7 +166,7 @@ final class HttpRouter {
       }
       if (result.accepted() && action instanceof AdminAction.RestoreLog) {
         // A restore restarts the core, so a duplicate request would end a forced recovery.
-        if (metricSources.findCorruptLog().map(CorruptLog::restorableHistory).isPresent()) {
+        if (metricSources.findCorruptLog().map(CorruptLog::findRestorableLog).isPresent()) {
           node.requestLogRestore();
         } else {
           result = RequestResult.reject(node.getName() + " has no restorable set-aside log");

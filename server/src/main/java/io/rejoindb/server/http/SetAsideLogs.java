@@ -8,7 +8,11 @@ public final class SetAsideLogs {
   private SetAsideLogs() {}
 
   public static ProcessStatus.SetAsideLog convertLog(CorruptLog log) {
+    CorruptLog previous = log.previous();
     return new ProcessStatus.SetAsideLog(
-        log.historyId(), log.lastPosition(), log.restorableHistory() != null);
+        log.historyId(),
+        log.lastPosition(),
+        log.restorableHistory() != null,
+        previous == null ? null : convertLog(previous));
   }
 }
