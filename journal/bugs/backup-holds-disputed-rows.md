@@ -10,7 +10,7 @@
 
 **Cost.** No backup completes until the dispute is resolved. A time within it is refused for all slots of that group.
 
-**Open.** The archiver follows only the ownership, so it stays `current` while such a time is refused. `status --check` fails meanwhile.
+**The archiver** followed only the ownership, and stayed `current` while such a time was refused. It now repeats each entry that writes the row in a file `INDEX.dispute`, which earlier builds ignore, and reports the slots as a `GAP`.
 
 **Tests.** `RestoreCompletenessTest.aBackupWaitsWhileAnotherGroupRetainsTheNewerRowsOfDisputedSlots` and `MovedSlotsRestoreTest.aTimeIsRefusedWhileTheOnlyOwnerDisputesItsSlots`.
-`theArchiverReportsAGapWhileTheOnlyOwnerDisputesItsSlots` is expected to fail.
+`theArchiverReportsAGapWhileTheOnlyOwnerDisputesItsSlots` covers the archiver.

@@ -1,6 +1,9 @@
 package io.rejoindb.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.cli.backup.GroupArchive.Dispute;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks whether the latest backup and the archives of all its groups give each slot exactly one
- * owner, which a restore requires. Thread-safe.
+ * owner that does not dispute it, which a restore requires. Thread-safe.
  */
 final class ArchiveCoverage {
   private static final long MAX_HANDOVER_NANOS =
@@ -25,6 +28,7 @@ final class ArchiveCoverage {
   private final LongSupplier nanoClock;
   private final Map<GroupId, GroupArchive> archiveByGroup = new HashMap<>();
   private final Map<GroupId, SlotOwnership> ownershipByGroup = new HashMap<>();
+  private final Map<GroupArchive, Dispute> disputeByArchive = new HashMap<>();
   private final Map<GroupId, Long> caughtUpNanosByGroup = new HashMap<>();
 
   /** The slots that have had no single owner ever since {@link #inexactSinceNanos}. */
@@ -41,11 +45,15 @@ final class ArchiveCoverage {
   synchronized void recordBackup(BackupManifest manifest) throws IOException {
     archiveByGroup.clear();
     ownershipByGroup.clear();
+    disputeByArchive.clear();
     for (GroupBackup backup : manifest.groups()) {
       GroupArchive archive = backup.getArchive(backups);
       archiveByGroup.put(backup.group(), archive);
       ownershipByGroup.put(backup.group(), manifest.getOwnership(backup));
       var _ = tryReplaceOwnership(archive, archive.findLastOwnership());
+      // No backup completes during a dispute.
+      disputeByArchive.put(archive, new Dispute(backup.position().index(), SlotSet.EMPTY));
+      var _ = tryReplaceDispute(archive, archive.findLastDispute());
     }
     updateInexactSlots();
   }
@@ -53,6 +61,13 @@ final class ArchiveCoverage {
   /** Records the last ownership in {@code archive}, which is null if it has none. */
   synchronized void recordOwnership(GroupArchive archive, @Nullable SlotOwnership ownership) {
     if (tryReplaceOwnership(archive, ownership)) {
+      updateInexactSlots();
+    }
+  }
+
+  /** Records the last dispute in {@code archive}, which is null if it has none. */
+  synchronized void recordDispute(GroupArchive archive, @Nullable Dispute dispute) {
+    if (tryReplaceDispute(archive, dispute)) {
       updateInexactSlots();
     }
   }
@@ -91,8 +106,22 @@ final class ArchiveCoverage {
     return true;
   }
 
+  private boolean tryReplaceDispute(GroupArchive archive, @Nullable Dispute dispute) {
+    Dispute known = disputeByArchive.get(archive);
+    if (dispute == null || known == null || !dispute.index().isAfter(known.index())) {
+      return false;
+    }
+    disputeByArchive.put(archive, dispute);
+    return true;
+  }
+
   private void updateInexactSlots() {
     SlotSet currentSlots = SlotCoverage.compute(ownershipByGroup).getInexactSlots();
+    for (Map.Entry<GroupArchive, Dispute> entry : disputeByArchive.entrySet()) {
+      SlotOwnership ownership = requireNonNull(ownershipByGroup.get(entry.getKey().group()));
+      currentSlots =
+          currentSlots.union(entry.getValue().slots().intersect(ownership.getOwnedSlots()));
+    }
     inexactSlots = inexactSlots.intersect(currentSlots);
     if (inexactSlots.isEmpty()) {
       inexactSlots = currentSlots;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.cli.backup.BackupManifest.GroupBackup;
+import io.rejoindb.cli.backup.GroupArchive.Dispute;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.TextFiles;
@@ -47,6 +48,7 @@ final class ArchiveWriter {
   private EntryMark mark;
   private long lastClockMillis;
   private @Nullable SlotOwnership ownership;
+  private @Nullable Dispute dispute;
   private @Nullable Path segment;
   private long segmentBytes;
   private boolean isClockSetBack;
@@ -58,6 +60,7 @@ final class ArchiveWriter {
     this.position = position;
     startIndex = archive.findStartIndex();
     ownership = archive.findLastOwnership();
+    dispute = archive.findLastDispute();
   }
 
   /**
@@ -145,6 +148,7 @@ final class ArchiveWriter {
   }
 
   void reportOwnership(ArchiveCoverage coverage) {
+    coverage.recordDispute(archive, dispute);
     coverage.recordOwnership(archive, ownership);
   }
 
@@ -168,8 +172,13 @@ final class ArchiveWriter {
     for (LogEntry entry : reply.entries()) {
       SlotOwnership changed = LoggedState.findOwnership(entry);
       if (changed != null) {
-        writeOwnership(entry);
+        writeEntryFile(entry, GroupArchive.OWNERSHIP_SUFFIX);
         ownership = changed;
+      }
+      Dispute changedDispute = Dispute.findDispute(entry);
+      if (changedDispute != null) {
+        writeEntryFile(entry, GroupArchive.DISPUTE_SUFFIX);
+        dispute = changedDispute;
       }
     }
     ArchiveFrame frame =
@@ -230,7 +239,7 @@ final class ArchiveWriter {
     }
   }
 
-  private void writeOwnership(LogEntry entry) throws IOException {
+  private void writeEntryFile(LogEntry entry, String suffix) throws IOException {
     Path temporaryFile = archive.getDirectory().resolve("ownership.partial");
     Files.write(
         temporaryFile,
@@ -239,9 +248,7 @@ final class ArchiveWriter {
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(
-        temporaryFile,
-        archive.getFile(entry.index(), GroupArchive.OWNERSHIP_SUFFIX),
-        StandardCopyOption.ATOMIC_MOVE);
+        temporaryFile, archive.getFile(entry.index(), suffix), StandardCopyOption.ATOMIC_MOVE);
     TextFiles.syncDirectory(archive.getDirectory());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -33,9 +35,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The archived log of one history of a group. A segment {@code INDEX-N.log} has the frames that
  * follow that index. {@code INDEX.ownership} repeats an entry that changes the group's slots, so
- * that a restore finds each slot's owner without reading every group's segments. An empty {@code
- * INDEX.start} marks where it began without a backup to continue, or where the group's clock was
- * set back, or where the earlier files were found damaged.
+ * that a restore finds each slot's owner without reading every group's segments. {@code
+ * INDEX.dispute} repeats one that stores or ends a dispute. An empty {@code INDEX.start} marks
+ * where it began without a backup to continue, or where the group's clock was set back, or where
+ * the earlier files were found damaged.
  *
  * @param branch 0, or a higher number after each rollback of the group, which reuses its indexes
  */
@@ -43,6 +46,7 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
   static final String DIRECTORY_NAME = "archive";
   static final String SEGMENT_SUFFIX = ".log";
   static final String OWNERSHIP_SUFFIX = ".ownership";
+  static final String DISPUTE_SUFFIX = ".dispute";
   static final String START_SUFFIX = ".start";
   private static final int INDEX_DIGIT_COUNT = 19;
   private static final String GROUP_PREFIX = "group-";
@@ -50,6 +54,14 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
 
   /** The frames of a segment up to the first invalid one, which {@code damage} describes. */
   record Segment(List<ArchiveFrame> frames, @Nullable String damage) {}
+
+  /** The group disputes {@code slots} from the entry at {@code index} on. */
+  record Dispute(LogIndex index, SlotSet slots) {
+    static @Nullable Dispute findDispute(LogEntry entry) {
+      SlotSet slots = LoggedState.findDisputedSlots(entry);
+      return slots == null ? null : new Dispute(entry.index(), slots);
+    }
+  }
 
   static GroupArchive findLatestBranch(Path backups, GroupId group, HistoryId historyId)
       throws IOException {
@@ -176,11 +188,18 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
 
   /** Returns null if the last ownership file is missing or damaged. */
   @Nullable SlotOwnership findLastOwnership() throws IOException {
-    List<Path> files = listFiles(OWNERSHIP_SUFFIX);
+    return findLastEntry(OWNERSHIP_SUFFIX).map(LoggedState::findOwnership).orElse(null);
+  }
+
+  /** Returns null if the last dispute file is missing or damaged. */
+  @Nullable Dispute findLastDispute() throws IOException {
+    return findLastEntry(DISPUTE_SUFFIX).map(Dispute::findDispute).orElse(null);
+  }
+
+  private Optional<LogEntry> findLastEntry(String suffix) throws IOException {
+    List<Path> files = listFiles(suffix);
     List<ArchiveFrame> frames = files.isEmpty() ? List.of() : readSegment(files.getLast()).frames();
-    return frames.isEmpty()
-        ? null
-        : LoggedState.findOwnership(frames.getFirst().entries().getFirst());
+    return frames.stream().findFirst().map(frame -> frame.entries().getFirst());
   }
 
   /**

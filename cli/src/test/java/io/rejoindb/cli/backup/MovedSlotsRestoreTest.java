@@ -81,9 +81,6 @@ class MovedSlotsRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backup-holds-disputed-rows.md",
-      withExceptions = AssertionError.class)
   void theArchiverReportsAGapWhileTheOnlyOwnerDisputesItsSlots() throws IOException {
     cluster.getGroup(0).storeDispute(MOVED_SLOTS, 5);
     archiveAllGroups(10);
@@ -92,6 +89,13 @@ class MovedSlotsRestoreTest {
     coverage.recordBackup(RestorePoint.select(backups, null).manifest());
 
     assertThat(coverage.isExact()).isFalse();
+
+    ArchivedCluster.Group group = cluster.getGroup(0);
+    group.storeDispute(SlotSet.EMPTY, 11);
+    group.archiveAt(12);
+    coverage.recordDispute(group.archive, group.archive.findLastDispute());
+
+    assertThat(coverage.isExact()).isTrue();
   }
 
   @Test

@@ -4,6 +4,8 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -23,6 +25,7 @@ public final class DisputeRow {
   public static final DisputeRow EMPTY = new DisputeRow(List.of());
 
   static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'd'));
+  private static final byte[] EMPTY_VALUE = EMPTY.encodeRow();
 
   /** The group owned {@code slots} in {@code rowEpoch} when it last served them. */
   private record Dispute(SlotSet slots, long rowEpoch) {
@@ -64,6 +67,16 @@ public final class DisputeRow {
         : new DisputeRow(Decoder.decode(ByteBuffer.wrap(row), in -> in.readList(Dispute::read)));
   }
 
+  /** Returns the row after {@code entry}, or null if that neither writes nor deletes it. */
+  static @Nullable DisputeRow findRow(LogEntry entry) {
+    byte[] row = EntryPayload.findValue(entry, KEY, EMPTY_VALUE);
+    return row == null ? null : decodeRow(row);
+  }
+
+  private byte[] encodeRow() {
+    return Encoder.encode(disputes, (out, list) -> out.writeList(list, Dispute::write));
+  }
+
   /** Removes {@code slots} from the stored row, which it reads first. */
   public static void removeSlots(KeyspaceWriter keyspace, SlotSet slots) {
     readRow(keyspace.overlay).withoutSlots(slots).writeRow(keyspace);
@@ -73,8 +86,7 @@ public final class DisputeRow {
     if (disputes.isEmpty()) {
       keyspace.overlay.deleteRow(KEY);
     } else {
-      keyspace.overlay.putRow(
-          KEY, Encoder.encode(disputes, (out, list) -> out.writeList(list, Dispute::write)));
+      keyspace.overlay.putRow(KEY, encodeRow());
     }
   }
 

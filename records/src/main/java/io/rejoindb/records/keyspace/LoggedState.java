@@ -71,6 +71,12 @@ public final class LoggedState {
         .getSlots();
   }
 
+  /** Returns the disputed slots after {@code entry}, or null if it does not write their row. */
+  public static @Nullable SlotSet findDisputedSlots(LogEntry entry) {
+    DisputeRow row = DisputeRow.findRow(entry);
+    return row == null ? null : row.getSlots();
+  }
+
   private static @Nullable SlotOwnership decodeOwnership(byte @Nullable [] row) {
     return row == null
         ? null

@@ -62,12 +62,25 @@ public final class EntryPayload {
 
   /** Returns the value that {@code entry} puts in the row {@code key}, or null if it puts none. */
   public static byte @Nullable [] findValue(LogEntry entry, RowKey key) {
+    return findValue(entry, key, null);
+  }
+
+  /**
+   * As {@link #findValue(LogEntry, RowKey)}, but a deletion of the row puts {@code deletedValue},
+   * unless that is null.
+   */
+  public static byte @Nullable [] findValue(
+      LogEntry entry, RowKey key, byte @Nullable [] deletedValue) {
     byte[] value = null;
     if (entry instanceof DataEntry data && data.payload().length >= CHANGES_OFFSET) {
       for (ChangeReader changes = new ChangeReader(data.payload(), CHANGES_OFFSET);
           changes.advance(); ) {
         if (changes.getHeader().tag() == TAG_PUT && changes.getHeader().key().equals(key)) {
           value = changes.copyOperand();
+        } else if (deletedValue != null
+            && changes.getHeader().tag() == TAG_DELETE
+            && changes.getHeader().key().equals(key)) {
+          value = deletedValue;
         }
       }
     }
