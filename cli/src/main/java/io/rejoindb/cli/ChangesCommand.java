@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +84,10 @@ final class ChangesCommand implements Callable<Integer> {
     ClusterConfig config = configOption.loadConfig();
     client = createClient(config);
     try {
-      feed = openFeed(client);
-      printChanges(
-          config, new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor));
+      ChangeOutput output =
+          new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor);
+      feed = openFeed(client, output);
+      printChanges(config, output);
       return 0;
     } catch (RejoinException failure) {
       printFailure(failure);
@@ -119,12 +121,18 @@ final class ChangesCommand implements Callable<Integer> {
         .toList();
   }
 
-  private ChangeFeed openFeed(RejoinClient client) throws IOException, InterruptedException {
+  private ChangeFeed openFeed(RejoinClient client, ChangeOutput output)
+      throws IOException, InterruptedException {
     if (cursorFile == null || Files.notExists(cursorFile)) {
       return client.openFeed(includesExisting ? ChangeFeed.Start.EXISTING : ChangeFeed.Start.NOW);
     }
     try {
-      return client.resumeFeed(TextFiles.readText(cursorFile));
+      String[] lines = TextFiles.readText(cursorFile, Integer.MAX_VALUE).strip().split("\n", -1);
+      ChangeFeed resumed = client.resumeFeed(lines[0]);
+      for (int index = 1; index < lines.length; index++) {
+        output.writeLine(lines[index]);
+      }
+      return resumed;
     } catch (IllegalArgumentException damaged) {
       throw new ConfigException(cursorFile + ": " + damaged.getMessage());
     }
@@ -139,8 +147,14 @@ final class ChangesCommand implements Callable<Integer> {
         saveCursor(output);
         saveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
       }
+      Set<Integer> previousGroups = feed.getCursorGroups();
       List<FeedTransaction> transactions = pollFeed(config);
       output.writeChanges(transactions, feed.getCursor());
+      if (!feed.getCursorGroups().containsAll(previousGroups)) {
+        // The removal of the emptied group invalidates every earlier cursor.
+        output.forceCheckpoint();
+        saveCursor(output);
+      }
     }
     if (cursorFile != null && !printsCursor) {
       waitForConsumer(output);

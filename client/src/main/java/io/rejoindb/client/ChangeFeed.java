@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +104,11 @@ public final class ChangeFeed implements AutoCloseable {
    */
   public String getCursor() {
     return position.toString();
+  }
+
+  /** Returns the ids of the groups that a feed needs to resume from {@link #getCursor}. */
+  public Set<Integer> getCursorGroups() {
+    return position.listSources().stream().map(Source::group).collect(Collectors.toSet());
   }
 
   /**

@@ -38,9 +38,13 @@ public final class TextFiles {
 
   /** Returns the text of {@code file} without a byte order mark. */
   public static String readText(Path file) {
+    return readText(file, MAX_FILE_BYTES);
+  }
+
+  public static String readText(Path file, int maxByteCount) {
     try {
-      if (Files.size(file) > MAX_FILE_BYTES) {
-        throw new ConfigException(file + ": larger than the limit of " + MAX_FILE_BYTES + " bytes");
+      if (Files.size(file) > maxByteCount) {
+        throw new ConfigException(file + ": larger than the limit of " + maxByteCount + " bytes");
       }
       String text = Files.readString(file);
       return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;

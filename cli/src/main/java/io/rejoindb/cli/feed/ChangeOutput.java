@@ -2,7 +2,6 @@ package io.rejoindb.cli.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.gson.JsonObject;
 import io.rejoindb.client.FeedTransaction;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -16,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ public final class ChangeOutput {
   private final @Nullable FileInputStream pipe;
 
   private final Queue<Checkpoint> undeliveredCheckpoints = new ArrayDeque<>();
+
+  /** The lines after the last delivered checkpoint, if the output is a pipe without cursors. */
+  private final Queue<Line> undeliveredLines = new ArrayDeque<>();
+
+  private @Nullable String deliveredCursor;
   private long writtenBytes;
   private long readBytes;
 
@@ -46,6 +52,8 @@ public final class ChangeOutput {
 
   /** {@code cursor} continues after the first {@code writtenBytes} of the output. */
   private record Checkpoint(long writtenBytes, String cursor) {}
+
+  private record Line(long endOffset, String text) {}
 
   /** {@code path} names the file that {@code descriptor} has open. */
   public ChangeOutput(FileDescriptor descriptor, Path path, boolean printsCursors)
@@ -68,38 +76,61 @@ public final class ChangeOutput {
   public void writeChanges(List<FeedTransaction> transactions, String cursor) throws IOException {
     for (FeedTransaction transaction : transactions) {
       for (int index = 0; index < transaction.changes().size(); index++) {
-        writeLine(ChangeJson.encodeLine(transaction, index));
+        writeLine(ChangeJson.encodeLine(transaction, index).toString());
       }
     }
     if (!cursor.equals(lastCursor)) {
       lastCursor = cursor;
       if (printsCursors) {
-        writeLine(ChangeJson.encodeCursor(cursor));
+        writeLine(ChangeJson.encodeCursor(cursor).toString());
       }
       // Without new lines, the cursor replaces the previous one, which bounds the queue.
       undeliveredCheckpoints.removeIf(checkpoint -> checkpoint.writtenBytes == writtenBytes);
       undeliveredCheckpoints.add(new Checkpoint(writtenBytes, cursor));
     }
     output.flush();
+    updateDeliveredCursor();
+  }
+
+  /**
+   * Makes {@link #takeDeliveredCursor} return the last written cursor, followed by the undelivered
+   * lines, which the next run must write first. It is for lines that the feed may become unable to
+   * repeat.
+   */
+  public void forceCheckpoint() {
+    undeliveredCheckpoints.removeIf(checkpoint -> checkpoint.writtenBytes < writtenBytes);
+    deliveredCursor =
+        Stream.concat(Stream.of(lastCursor), undeliveredLines.stream().map(Line::text))
+            .collect(Collectors.joining("\n"));
   }
 
   /** Returns the latest cursor that has been delivered since the previous call, or null. */
   public @Nullable String takeDeliveredCursor() throws IOException {
-    if (isRegularFile && !undeliveredCheckpoints.isEmpty()) {
+    updateDeliveredCursor();
+    String cursor = deliveredCursor;
+    if (isRegularFile && cursor != null) {
       descriptor.sync();
     }
+    deliveredCursor = null;
+    return cursor;
+  }
+
+  private void updateDeliveredCursor() throws IOException {
     long currentReadBytes = writtenBytes - countUnreadBytes();
     if (currentReadBytes > readBytes) {
       handledBytes = readBytes;
       readBytes = currentReadBytes;
     }
     long deliveredBytes = pipe == null ? writtenBytes : handledBytes;
-    String cursor = null;
     while (!undeliveredCheckpoints.isEmpty()
         && undeliveredCheckpoints.element().writtenBytes <= deliveredBytes) {
-      cursor = undeliveredCheckpoints.remove().cursor;
+      Checkpoint checkpoint = undeliveredCheckpoints.remove();
+      deliveredCursor = checkpoint.cursor;
+      while (!undeliveredLines.isEmpty()
+          && undeliveredLines.element().endOffset <= checkpoint.writtenBytes) {
+        undeliveredLines.remove();
+      }
     }
-    return cursor;
   }
 
   /** Ends the output. If the pipe is drained, all lines count as delivered: no read will follow. */
@@ -114,10 +145,14 @@ public final class ChangeOutput {
     return pipe == null ? 0 : pipe.available();
   }
 
-  private void writeLine(JsonObject line) throws IOException {
+  /** Writes {@code line} before the cursor of the next {@link #writeChanges}, which flushes it. */
+  public void writeLine(String line) throws IOException {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
     output.write(bytes);
     writtenBytes += bytes.length;
+    if (pipe != null && !printsCursors) {
+      undeliveredLines.add(new Line(writtenBytes, line));
+    }
   }
 
   /** Returns whether a killed writer has left a partial line, which would corrupt the next one. */

@@ -23,8 +23,7 @@ class ChangeOutputTest {
 
   @Test
   void cursorPassesOnlyLinesThatWereReadFromThePipe(@TempDir Path directory) throws Exception {
-    Path path = directory.resolve("pipe");
-    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
       ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
       output.writeChanges(List.of(), "start");
@@ -43,12 +42,36 @@ class ChangeOutputTest {
   }
 
   @Test
+  void forcedCheckpointHasTheUndeliveredLinesUntilALaterRead(@TempDir Path directory)
+      throws Exception {
+    Path path = createPipe(directory);
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      for (String line : List.of("handled", "buffered")) {
+        output.writeLine(line);
+        output.writeChanges(List.of(), "after " + line);
+        assertThat(pipe.readLine()).isEqualTo(line);
+      }
+      output.writeLine("unread");
+      output.writeChanges(List.of(), "after move");
+
+      output.forceCheckpoint();
+
+      assertThat(output.takeDeliveredCursor()).isEqualTo("after move\nbuffered\nunread");
+      assertThat(pipe.readLine()).isEqualTo("unread");
+      assertThat(output.takeDeliveredCursor()).as("no cursor from before the move").isNull();
+      output.writeChanges(DELETION, "after deletion");
+      assertThat(pipe.readLine()).contains("delete");
+      assertThat(output.takeDeliveredCursor()).isEqualTo("after move");
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A producer cannot see the queue of a consumer that reads ahead",
       withExceptions = AssertionError.class)
   void cursorDoesNotPassLinesThatAConsumerHasOnlyQueued(@TempDir Path directory) throws Exception {
-    Path path = directory.resolve("pipe");
-    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
       ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
       for (String cursor : List.of("first", "second")) {
@@ -75,5 +98,11 @@ class ChangeOutputTest {
             line -> assertThat(line).isEqualTo("{\"kind"),
             line -> assertThat(line).startsWith("{\"kind\":\"delete\""),
             line -> assertThat(line).isEqualTo("{\"kind\":\"cursor\",\"cursor\":\"first\"}"));
+  }
+
+  private static Path createPipe(Path directory) throws IOException, InterruptedException {
+    Path path = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    return path;
   }
 }
