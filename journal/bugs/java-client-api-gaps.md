@@ -8,5 +8,6 @@
 **Open: `readonly` gets `NOPERM` for a `Transaction` of reads.** The server classifies `RJ.TXN` as a write by its name, for the access check and the execution alike. No fix was attempted.
 `HandshakeTest.readOnlyUserRunsATransactionOfReads` is expected to fail.
 
-**Open: after `close()`, a callback that always retries recurses without the bound of 30.** No I/O thread is left to defer the refusal to. On a shared thread, such a callback would loop forever instead, so no fix was attempted.
-`CallCompletionTest.closedClientDefersOneOfItsRefusals` is expected to fail.
+**Fixed: after `close()`, a callback that always retries recursed without the bound of 30.** No I/O thread was left to defer the refusal to. It now goes to the common pool after 10 ms.
+Such a callback therefore loops at about 3,000 retries a second instead of overflowing its stack.
+`CallCompletionTest.closedClientDefersOneOfItsRefusals` and `closedClientCompletesEachRetryAtABoundedStackDepth` cover it.

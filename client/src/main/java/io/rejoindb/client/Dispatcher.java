@@ -65,8 +65,10 @@ final class Dispatcher {
   void submit(Call<?> call) {
     LoadShedder shedder = hasTopology ? getShedder(call) : null;
     boolean isAccepted = shedder == null ? hasInboxCapacity() : call.tryAdmit(shedder);
-    if (isAccepted || isCurrentThread() || !InlineRefusals.tryAcquire()) {
-      addToInbox(call);
+    if (isAccepted || isCurrentThread()) {
+      addToInbox(call, /* mayFailInline= */ true);
+    } else if (!InlineRefusals.tryAcquire()) {
+      addToInbox(call, /* mayFailInline= */ false);
     } else if (shedder == null) {
       call.fail(CallQueue.FULL_REASON, null);
     } else {
@@ -88,7 +90,7 @@ final class Dispatcher {
    * Only the first call of a batch wakes the I/O thread. A call behind a long backlog has to wait
    * anyway, so it does so after a delay, which saves system calls in the client and the server.
    */
-  private void addToInbox(Call<?> call) {
+  private void addToInbox(Call<?> call, boolean mayFailInline) {
     boolean canDelay = !isCurrentThread() && call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT;
     String reason;
     Throwable cause = null;
@@ -107,7 +109,11 @@ final class Dispatcher {
         }
       }
     }
-    call.fail(reason, cause);
+    if (mayFailInline && InlineRefusals.tryAcquire()) {
+      call.fail(reason, cause);
+    } else {
+      InlineRefusals.deferFailure(call, reason, cause);
+    }
   }
 
   /** The caller holds {@code inboxLock}, so the client has not shut the event loop down. */

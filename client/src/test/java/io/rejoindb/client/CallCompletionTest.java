@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each call ends once, by its deadline, with its own outcome, whatever is thrown. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,9 +46,6 @@ class CallCompletionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/java-client-api-gaps.md",
-      withExceptions = AssertionError.class)
   void closedClientDefersOneOfItsRefusals() {
     client.close();
 
@@ -57,6 +53,20 @@ class CallCompletionTest {
             Stream.generate(() -> client.submit(WRITE).isDone())
                 .limit(InlineRefusals.DEFERRAL_INTERVAL))
         .contains(false);
+  }
+
+  @Test
+  void closedClientCompletesEachRetryAtABoundedStackDepth() {
+    client.close();
+
+    assertThat(retryWrite(500).join()).isLessThan(500);
+  }
+
+  /** Returns the stack depth at the last of {@code attemptCount} failures. */
+  private CompletableFuture<Long> retryWrite(int attemptCount) {
+    return attemptCount == 0
+        ? CompletableFuture.completedFuture(StackWalker.getInstance().walk(Stream::count))
+        : client.submit(WRITE).exceptionallyCompose(failure -> retryWrite(attemptCount - 1));
   }
 
   @Test
