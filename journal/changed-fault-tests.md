@@ -79,7 +79,7 @@ A further second reader read those rows, and the other edits from e0523b76 to d4
 | `SlotMoveFaultsTest`, `PointInTimeRestoreTest`, `RoutingTest`, `ClientTlsTest`, `CacheBypassingNameServiceTest`, `ConsensusNetworkTest`, `ThreadedReplicaStorageTest`, `RecoverySourceTest`, the tests of `admin`, `BackgroundLoad` | New cases and extracted methods | As strict: the same workloads and assertions |
 | `FaultyDisk`, `ManualNetwork`, `SlotOwnerTest`, `ReturnedGroupTest`, `MutationTest` | New faults and mutants. Two expected failures accept only an assertion error. | Stricter |
 
-Another second reader read the edits from fe84d3ad to 166d11ff, and restored the cases in the first four rows.
+Another second reader read the edits from d40fc5bf to 368f86bf, and restored the cases in the first four rows.
 
 | Test | What changed | Verdict |
 | --- | --- | --- |
@@ -89,11 +89,11 @@ Another second reader read the edits from fe84d3ad to 166d11ff, and restored the
 | `ImageTest` | It deleted the end mark, to reach its former check | Was narrower, since a real staged log has the mark. It now runs both cases. |
 | `LogTest`: two tests of a torn batch | They restore the former [end mark](bugs/lost-log-segment-is-undetected.md) | As strict: that is what a crash leaves. At the same offsets, damage after the append has returned must now be reported. |
 | `admin`'s `ForcedRecoveryTest` | An expected failure passes, with the volume's owner in a field instead of a text. Two cases run the whole command. | Stricter for the command. No test checks that a real witness reports that field for another witness's volume. |
-| `DamagedVolumeTest`, `PipelineRefusalTest`, `RecoverySourceTest` | Expected failures now pass | The same inputs and assertions, and further cases |
+| `DamagedVolumeTest`, `PipelineRefusalTest`, `RecoverySourceTest`, `CallCompletionTest`, `MovedSlotsRestoreTest` | Expected failures now pass | The same inputs and assertions, and further cases |
 | `AbandonedForceRecoverTest` | It also names stopped witnesses, as the command [now requires](bugs/force-recover-ignores-corrupt-donor.md) | As strict |
 | `AddressBookTest` | It also expects a name of the [initial layout](bugs/returned-initial-name-is-not-awaited.md), whose omission was the bug | As strict: the result is exact. |
-| `Mutation`, `GroupLinks`, `SteppedCluster`, `FakeServer`, `FakeCluster`, `FakeProcess`, `ManualNetwork`, `DataMemberTest`, `SupervisorTest`, `GroupAnalysisTest` | They follow the product's new parameters, fields and hints | As strict |
-| `SlowPipelineTest`, `JavaClientTest`, `RestoreCompletenessTest`, `MemberReplacerTest`, `SlotOperationsTest`, `ReturnedGroupTest`, `RoutingTest`, `GossipContactTest` | New cases and extracted methods | As strict: the same workloads, timeouts and assertions |
+| `Mutation`, `GroupLinks`, `SteppedCluster`, `FakeServer`, `FakeCluster`, `FakeProcess`, `ManualNetwork`, `DataMemberTest`, `SupervisorTest`, `GroupAnalysisTest`, `RecoveryOperationsTest` | They follow the product's new parameters, fields and hints | As strict |
+| `SlowPipelineTest`, `JavaClientTest`, `RestoreCompletenessTest`, `MemberReplacerTest`, `SlotOperationsTest`, `ReturnedGroupTest`, `RoutingTest`, `GossipContactTest`, `StoredClaimsTest`, `ChangeOutputTest` | New cases and extracted methods | As strict: the same workloads, timeouts and assertions |
 
 ## Arguments
 
