@@ -95,6 +95,14 @@ Another second reader read the edits from d40fc5bf to 368f86bf, and restored the
 | `Mutation`, `GroupLinks`, `SteppedCluster`, `FakeServer`, `FakeCluster`, `FakeProcess`, `ManualNetwork`, `DataMemberTest`, `SupervisorTest`, `GroupAnalysisTest`, `RecoveryOperationsTest` | They follow the product's new parameters, fields and hints | As strict |
 | `SlowPipelineTest`, `JavaClientTest`, `RestoreCompletenessTest`, `MemberReplacerTest`, `SlotOperationsTest`, `ReturnedGroupTest`, `RoutingTest`, `GossipContactTest`, `StoredClaimsTest`, `ChangeOutputTest` | New cases and extracted methods | As strict: the same workloads, timeouts and assertions |
 
+A second reader who wrote none of the change read the edits from d40fc5bf to fe84d3ad.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `ForcedRecoveryTest` of `admin` | An extracted method and a new expected failure | As strict: the same status and assertion |
+| `SlotOperationsTest` | New cases, and `null` for a report's new field | As strict |
+| `StoredClaimsTest`, `PipelineRefusalTest` | New cases and an extracted constant | As strict |
+
 ## Arguments
 
 | Argument | Verdict | Not considered there |
