@@ -16,6 +16,7 @@ Disputed slots are not listed, since their resolution can leave an owner with a 
 
 **Cost.** A refresh has about 20 more bytes per range. Calls take one more round trip until the client has a watermark of a slot's new owner, unless the slot comes from its initial owner.
 A forced recovery that leaves a slot with another group in a lower epoch, such as one that loses a claim, gives `ROLLEDBACK` to the clients that saw the higher one. The check needs this release on both leaders.
+An independent test of the change showed that a client of ad7e6fde cannot use a watermark that this client saved after a move: its calls to that group time out. The changelog has the upgrade step.
 
 **Tests.** `JavaClientTest.clientThatNeverUsedTheSourceDetectsARollbackToBeforeAMove`, `SlotEpochsTest` and `RejoinClientTest.watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots`.
 `rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs`, expected to fail, has a leader of an earlier release.
