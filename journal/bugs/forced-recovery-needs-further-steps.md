@@ -16,4 +16,15 @@
   That was rejected: a group could then not be forced beside one that is lost for good.
   The command now [waits for the members of other groups](force-recover-misses-successor.md), so this takes a group that is named as lost and returns, or one that the source cannot reach.
 
-**Tests.** `ForcedRecoveryTest` in the simulator and in `admin`. Both tests of `RepeatedForcedRecoveryTest` are expected to fail.
+**Failed attempts.** Each was built and run in the simulator. The named tests are in `RepeatedForcedRecoveryTest`.
+
+| Attempt | Result |
+| --- | --- |
+| A sibling's volume counts as a damaged volume of its member. | The intact majority recovers. So does a majority that was rolled back to the earlier sibling, although the third member runs with later writes: `refusesAMajorityOfTheSiblingHistoryThatServedFirst` fails. |
+| A forced history ignores higher epochs once another group holds its own watermark. | The group recovers if its watermark was recorded. So does a rollback of all volumes to an earlier forced history: `refusesARollbackToAnEarlierForcedHistory` fails. |
+| A forced recovery waits for other groups before Prepare. | It never ends beside a lost group: `forcesARecoveryWhileOtherGroupsAreUnreachable` fails. |
+
+The first two lose writes only beyond the fault bound, in states that the group now detects and refuses.
+Not tried: a watermark that names its history's ancestors. It would tell a successor from a sibling, but still pass a rollback to an abandoned sibling.
+
+**Tests.** `ForcedRecoveryTest` in the simulator and in `admin`. `RepeatedForcedRecoveryTest` has an expected failure for each open state.

@@ -243,6 +243,12 @@ final class Evidence {
             && (isDeclaredLost(seat) || (hasUsableVolume(seat) && !hasMatchingVolume(seat))));
   }
 
+  /** Returns the witnesses that may have acknowledged a position and have no valid report. */
+  List<MemberName> listSilentWitnesses() {
+    return listMembers(
+        seat -> seat.isWitness() && !seat.isAbsent() && !seat.vacant() && !isHeard(seat));
+  }
+
   List<MemberName> listMembers(Predicate<Seat> predicate) {
     return getMembership().seats().stream().filter(predicate).map(Seat::name).toList();
   }

@@ -132,9 +132,7 @@ final class RecoveryConditions {
   /** Returns the wait for a silent witness, which could veto the best log, or null. */
   private static @Nullable RecoveryObstacle findSilentWitnessObstacle(
       Evidence evidence, List<MemberName> damaged) {
-    List<MemberName> silent =
-        evidence.listMembers(seat ->
-            seat.isWitness() && !seat.isAbsent() && !seat.vacant() && !evidence.isHeard(seat));
+    List<MemberName> silent = evidence.listSilentWitnesses();
     return silent.isEmpty()
         ? null
         : new RecoveryObstacle(

@@ -66,4 +66,55 @@ class RepeatedForcedRecoveryTest {
 
     assertThat(script.tryWrite()).isTrue();
   }
+
+  @Test
+  void refusesAMajorityOfTheSiblingHistoryThatServedFirst() {
+    script.createGroup("A");
+    List<ReplicaProcess> siblings = ForcedRecoveryScenarios.createSiblingHistories(script);
+    script.requireWrite();
+    script.cutPower("ABC");
+    script.restart("C");
+    script.settle();
+
+    rollBackTo(siblings.subList(0, 2));
+
+    script.requireRefusal();
+  }
+
+  /** Other groups hold a watermark of each history, and the first one's logs reach their own. */
+  @Test
+  void refusesARollbackToAnEarlierForcedHistory() {
+    script.createGroup("A");
+    forceRecoveryAndRecordWatermark();
+    var backups = script.copyVolumes("ABC");
+    forceRecoveryAndRecordWatermark();
+    script.cutPower("ABC");
+    group.checkers().faultBound().tolerateExcess();
+
+    script.startOn(backups);
+
+    script.requireRefusal();
+  }
+
+  @Test
+  void forcesARecoveryWhileOtherGroupsAreUnreachable() {
+    script.createGroup("A");
+    group.cluster().getWatermarks().setReachable(false);
+
+    forceRecoveryAndRecordWatermark();
+
+    script.requireWrite();
+  }
+
+  private void forceRecoveryAndRecordWatermark() {
+    script.cutPower("ABC");
+    script.restart("A");
+    ForcedRecoveryScenarios.forceRecoveryFromA(script);
+    script.recordWatermark();
+  }
+
+  private void rollBackTo(List<ReplicaProcess> exitedProcesses) {
+    group.checkers().faultBound().tolerateExcess();
+    exitedProcesses.forEach(exited -> ForcedRecoveryScenarios.restartOnVolume(script, exited));
+  }
 }
