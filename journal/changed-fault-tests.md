@@ -109,7 +109,7 @@ A second reader who wrote none of the change read the edits from d40fc5bf to fe8
 | --- | --- | --- |
 | [Copies of a group](bugs/copies-of-a-group-serve.md), behind a partition or rolled back | Sound for one group on block-level copies. With several groups it is a choice, as the page says. | A copy by `cp` or `rsync` has other inode numbers and birth times. A volume that recorded them could count as damaged, so that the recovery waits for the witness and the other groups. |
 | The same page, a false `declare-lost` with a clone | Sound within its stated limits. The command already refuses a member that it reaches. | |
-| [An intact volume that is attached nowhere](bugs/detached-intact-volume.md) | Sound for one group | With several groups, the last 6 s could be closed by acknowledging a write only after another group has stored its position. Every write would then depend on a second group. |
+| [An intact volume that is attached nowhere](bugs/detached-intact-volume.md) | Sound for one group | With several groups, the last 6 s could be closed by acknowledging a write only after another group has stored its position. A later attempt in the simulator closed them, and stopped all writes of a group that reached no other. |
 | [Resent requests](bugs/resent-requests-on-a-new-connection.md) and [lost watches](bugs/redis-py-watch-loses-updates.md) | Sound for the server alone | |
 | [A group that was given up](bugs/lost-group-returns.md) | Sound only while a group must start without the others. That is a choice, and a recovery with a damaged member already waits for them. | A Java client that has seen the claim could refuse the older owner, if it were told the slots' epochs. |
 | [Conflicting promises](promise-conflicts.md): a reply to every write in a handover | Sound only if no leader appears in time | The former leader could attach a token to a forwarded write, and resend it to the next leader. |
@@ -118,4 +118,4 @@ A second reader who wrote none of the change read the edits from d40fc5bf to fe8
 | The same page, the other seven rows of its second table | Sound, the first two within the limits above | |
 | The same page, "a refused write stops those behind it" | One exception is left | A [stalled pipeline of redis-py](bugs/redis-py-asyncio-doubles-when-slot-returns.md) can get a hole. |
 
-None of the fixes in the last column was tried.
+The linked pages record the attempts at the fixes in the last column. The others were not tried.
