@@ -31,6 +31,16 @@ class ExpiredRangeTest {
   }
 
   @Test
+  void firstPageHasTheLiveKeyBehindTheExpiredOnes() {
+    replica.call("SET {t}live v");
+    SteppedConnection connection = replica.start(RANGE);
+
+    replica.releaseAll();
+
+    assertThat(connection.getReplies()).singleElement().asString().contains("{t}live");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A page passes every expired key before its first live one",
       withExceptions = AssertionError.class)

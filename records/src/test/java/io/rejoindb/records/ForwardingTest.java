@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ForwardingTest extends ForwardingFixture {
   private static final String LARGE_VALUE = "v".repeat(ForwardedRequest.MAX_SIZE_BYTES);
@@ -152,6 +153,25 @@ class ForwardingTest extends ForwardingFixture {
     assertThat(client.getReplies()).containsExactly("NOTAPPLIED", "UNKNOWNOUTCOME", "NOTAPPLIED");
     assertThat(client.isAborted).isFalse();
     assertThat(forwardedCount).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A forwarded write has no token, so its lost reply cannot be requested again",
+      withExceptions = AssertionError.class)
+  void writeWhoseReplyWasLostGetsItFromTheLeaderOfALaterTerm() {
+    Client client = handOver().send("INCR a");
+    deliverRequests();
+    sentReplies.clear();
+    receiver.close();
+    forwarder.onLinkClosed();
+
+    successor.service.stopServing();
+    startServing(successor, 3);
+    announceLeader(SUCCESSOR, 3);
+
+    assertThat(awaitReplies(client)).containsExactly("1");
+    assertThat(successor.call("GET a")).isEqualTo("1");
   }
 
   @Test

@@ -148,7 +148,9 @@ class ResourceLimitsTest extends FrontendTestBase {
       value = "A request that keeps arriving holds its memory until the stall timeout",
       withExceptions = AssertionError.class)
   void servesALargeRequestWhileASlowRequestExceedsTheBudget() throws Exception {
-    startLeaderWithBudget(1 << 20);
+    Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
+    startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 1), false);
+    server.replica.startServing();
     RespSocket slow = server.connect();
     slow.sendRaw(INCOMPLETE_SET);
     await().atMost(MINUTE).until(() -> getReservedBytes(client) > 1 << 20);

@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerProcessTest {
   @TempDir Path directory;
@@ -272,6 +274,28 @@ class ServerProcessTest {
     Run donor = cluster.start("t-0-1", volume, null);
 
     assertThat(donor.awaitEvent(LifecycleEvent.LOG_NOT_OFFERED)).contains("no history");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A process refuses another member's volume, even while its group has a leader",
+      withExceptions = AssertionError.class)
+  void rejoinsOnAnotherMembersVolumeWhileItsGroupHasALeader() throws Exception {
+    createCluster(1, 5, 0).initialize();
+    cluster.getRun("t-0-3").stop();
+    cluster.getRun("t-0-4").stop();
+    cluster.awaitGroup(GroupStatus::available);
+
+    Run run = cluster.start("t-0-3", cluster.getVolume("t-0-4"), null);
+    cluster.start("t-0-4", directory.resolve("empty"), null);
+
+    String openedEvent = "event=" + LifecycleEvent.GENERATION_OPENED;
+    assertThatNoException()
+        .isThrownBy(() ->
+            await()
+                .atMost(Duration.ofSeconds(3))
+                .until(() -> run.logLines().toString().contains(openedEvent)));
+    cluster.getAdmin().waitUntilHealthy(InProcessCluster.TIMEOUT);
   }
 
   @Test
