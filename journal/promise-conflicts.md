@@ -20,6 +20,7 @@ A review of build ad7e6fde listed the places where one page promised more than a
 | No zombie serves, and every rollback is caught | [Copies behind a partition](bugs/copies-of-a-group-serve.md) equal a restarted group. For the same reason, a recovery cannot tell a recent copy from a voter's own volume. |
 | An intact disk counts wherever it is | [Nothing can read one](bugs/detached-intact-volume.md) that is attached to no process. |
 | A planned handover gives every write its reply | If the successor crashes or is cut off after a write was forwarded, the former leader cannot know the outcome. That is the unplanned loss of a leader, for which the manual allows `UNKNOWNOUTCOME`. |
+| A stop ends within 15 s, and every applied write gets its reply | The reply can be behind more output than its client reads in 15 s, and the kernel does not keep it after the exit. The product [gave up the 15 s](bugs/sigterm-drops-replies-of-applied-writes.md): a stop waits while such a client reads, and for pauses of up to 60 s. After a longer pause the reply is lost, so `RoutingTest.clientThatStallsDuringADrainGetsTheReplyOfItsWrite` is expected to fail. |
 | A replica rejoins on any volume | On another member's volume it would have to overwrite what may be the last copy of a write. It refuses, and offers that volume to its group. |
 | A cluster starts at any addresses | Processes that know no address of each other cannot meet. A current address file or DNS suffices. |
 | Only expiry depends on wall clocks | Certificates expire too. Ignoring their validity would admit an expired one. Such a member counts as down, which the guarantees cover. |
@@ -31,3 +32,17 @@ A review of build ad7e6fde listed the places where one page promised more than a
 A [second reading](changed-fault-tests.md#arguments) found that the rows on handovers, volumes and restores are partly choices, and that a stalled pipeline of redis-py can still pass a refusal.
 
 A leader slows commits for a follower that copies the log, but not for one that needs a snapshot, as one that is 20 GB behind does. The limit on write latency during that catch-up is [measured](../docs/performance.md).
+
+## Attempts
+
+Both prototypes ran only in process, and were removed. They show that these designs fail, not that every design does.
+
+**A token on forwarded writes.** The former leader wrapped each single write in `RJ.ONCE`. If the link closed and the same successor led a later term, it sent the unanswered requests again.
+An `INCR` whose reply was lost then got it, and counted once. But the pipeline `GET a`, `INCR a` got 1 and 1 instead of nil and 1: the resent read saw the later write.
+A complete design would have to fail such reads, open a link to any later leader, and give `MULTI` a token. That was not built, and still needs a leader before the client's timeout.
+`ForwardingTest.writeWhoseReplyWasLostGetsItFromTheLeaderOfALaterTerm` passed with the prototype, and is expected to fail.
+
+**A second data directory on another member's volume.** The process left the owner's files alone, and rejoined in a subdirectory. That lost an acknowledged write with four of five disks intact:
+two members on exchanged volumes and a third acknowledged it, all crashed, the two got their own volumes back, and the third was rolled back. The group served the older value, because the write was only in the subdirectories.
+Without the exchange it kept the write. A complete design would have to offer every directory of every volume to each recovery. That was not built, and still breaks the promise that such a volume stays byte-identical.
+`ServerProcessTest.rejoinsOnAnotherMembersVolumeWhileItsGroupHasALeader` passed with the prototype, and is expected to fail.

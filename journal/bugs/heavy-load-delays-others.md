@@ -29,7 +29,16 @@
 
 **Cost.** While memory is short, a client that pauses within a large request must send it again.
 
-**Open.** A request that keeps arriving slowly holds the overdraft for 10 s. Refusing it sooner would keep a client on a slow link from ever sending a large value.
+**Open.** A request that keeps arriving slowly holds the overdraft for 10 s.
+
+**Attempts.** Two prototypes ran in process, with a pool of 1 MiB, a slow `SET` of 4 MB, and another large `SET` that waited. Both served the other one within 3 s beside a sender of 10 bytes/s. Neither was kept.
+
+| The slow request is refused | It arrives evenly in 5 s | It arrives in 5 s, most of it at the end |
+| --- | --- | --- |
+| once it has kept another waiting for 1 s | Refused | Refused |
+| if at its mean rate it needs over 10 s more | Served, but the other waits all that time | Refused |
+
+The first ends the delay, but a client on a slow link then cannot use the overdraft while others want it. The second leaves delays of up to 10 s. Spilling the request to disk was not tried.
 
 **Tests.** `ResourceLimitsTest.refusesAPausedRequestForWhoseMemoryAnotherWaits`. `servesALargeRequestWhileASlowRequestExceedsTheBudget` is expected to fail.
 
@@ -38,9 +47,12 @@
 **Not reproduced for other connections.** While 600,000 keys of one partition expired, 32 connections repeated `RJ.RANGE` on it. In two intervals of 3 s, small reads had a p99 of 23 and 11 ms, and writes 33 and 18 ms.
 Without the ranges, these were 11, 10, 19 and 12 ms. The slowest request took 201 ms.
 
-**Open.** The range itself took seconds, and the later requests of its connection wait for it. A page that ended early could be empty, which [would break programs](../fairness.md#mass-expiry).
+**Open.** The range itself took seconds, and the later requests of its connection wait for it.
 
-**Tests.** `ExpiredRangeTest.rangeDoesNotBlockOtherConnections`. `rangeDoesNotDelayALaterReadOfItsConnection` is expected to fail.
+**Attempt.** A prototype ended a page after 100 expired keys, with the last of them as `next`. The later read no longer waited, but `LIMIT 1` returned an empty page although a live key existed.
+That is a wrong answer for [programs that read one page](../fairness.md#mass-expiry), so it was removed. Replies keep their order, so the later read cannot overtake the range either. An index of live keys was not tried.
+
+**Tests.** `ExpiredRangeTest.rangeDoesNotBlockOtherConnections` and `firstPageHasTheLiveKeyBehindTheExpiredOnes`. `rangeDoesNotDelayALaterReadOfItsConnection` is expected to fail.
 
 ## A slow learner
 
