@@ -210,9 +210,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public Reply adaptReadRedirection(Request read, Reply redirection) {
+    // The slot map of node-redis routes no read to a follower, so it needs MOVED to reload it.
     Reply adapted =
-        client.readRedirects.adaptRedirection(
-            (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
+        NodeRedisRedirects.isNodeRedis(client)
+            ? redirection
+            : client.readRedirects.adaptRedirection(
+                (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
     return client.transaction.replaceWatchedRedirection(
         read.getSlot(), NodeRedisRedirects.adaptRedirection(client, read, adapted));
   }

@@ -34,7 +34,7 @@ final class ClusterCommands {
   private static Reply describeSlots(ClientState client) {
     TopologyReplies replies = client.context.topologyReplies();
     // node-redis follows no ASK in a pipeline, and loads its slot map without READONLY.
-    if (client.libraryName.startsWith("node-redis")) {
+    if (NodeRedisRedirects.isNodeRedis(client)) {
       return replies.getLeaderLastSlots();
     }
     boolean splitsPipelines =

@@ -11,11 +11,15 @@ import io.rejoindb.resp.Reply;
 final class NodeRedisRedirects {
   private NodeRedisRedirects() {}
 
+  static boolean isNodeRedis(ClientState client) {
+    return client.libraryName.startsWith("node-redis");
+  }
+
   /** {@code SCAN} keeps {@code MOVED}: without a reload, it would return to this member forever. */
   static Reply adaptRedirection(ClientState client, Request request, Reply redirection) {
     boolean needsAsk =
         request.getSlot() == Request.NO_SLOT
-            && client.libraryName.startsWith("node-redis")
+            && isNodeRedis(client)
             && request.listCommands().stream()
                 .noneMatch(words -> new LocalArguments(words).getKeyword(0).equals("scan"));
     return needsAsk ? Errors.convertToAsk((Reply.SimpleError) redirection) : redirection;

@@ -111,6 +111,22 @@ class LibraryRoutingTest extends FrontendTestBase {
     assertThat(client.call(command)).isEqualTo(expectedPrefix + " 127.0.0.1:7003");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "node-redis, GET b, -MOVED 3300",
+    "node-redis, DBSIZE, -ASK 0",
+    "node-redis, SCAN 0, -MOVED 0",
+    "ioredis, GET b, -ASK 3300"
+  })
+  void redirectsAReadOfAKeyOfNodeRedisWithMovedAfterReadOnly(
+      String libraryName, String command, String expectedPrefix) throws IOException {
+    startFollower();
+    server.setLeader("orders-0-1");
+    client.callAll("READONLY", "CLIENT SETINFO LIB-NAME " + libraryName);
+
+    assertThat(client.call(command)).startsWith(expectedPrefix);
+  }
+
   /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */
   private List<Integer> fetchNodeCounts() throws IOException {
     client.send("CLUSTER SLOTS");
