@@ -10,7 +10,8 @@ import java.util.Map;
  * can make a slot seem orphaned or duplicated.
  *
  * @param inTransit released by one group, and not yet acquired by the group that imports them
- * @param disputed refused by their only owner; only its leader reports that, not its ownership
+ * @param disputed refused by their only owner; {@link #compute} finds only those that another group
+ *     has released later
  */
 public record SlotCoverage(
     SlotSet orphaned, SlotSet duplicated, SlotSet inTransit, SlotSet disputed) {
@@ -39,7 +40,18 @@ public record SlotCoverage(
         SlotSet.ALL.subtract(SlotSet.ofBits(covered)).subtract(inTransit),
         duplicated,
         inTransit,
-        SlotSet.EMPTY);
+        findLaterReleases(ownershipByGroup.values()).subtract(duplicated));
+  }
+
+  private static SlotSet findLaterReleases(Collection<SlotOwnership> ownerships) {
+    BitSet disputed = new BitSet();
+    ownerships.stream()
+        .flatMap(ownership -> ownership.assignments().stream())
+        .filter(assignment -> !assignment.isOwned())
+        .forEach(release ->
+            ownerships.forEach(owner ->
+                disputed.or(owner.findSlotsDisputedByRelease(release.slots(), release.epoch()))));
+    return SlotSet.ofBits(disputed);
   }
 
   /**

@@ -118,6 +118,21 @@ public record SlotOwnership(
     return selectSlots(assignment -> !SlotAssignment.isVerified(assignment.epoch()));
   }
 
+  /** Returns the owned slots of {@code range} that a release in {@code releaseEpoch} disputes. */
+  public BitSet findSlotsDisputedByRelease(SlotRange range, long releaseEpoch) {
+    BitSet disputed = new BitSet();
+    // No claim or confirmation in generation 0 has skipped an owner.
+    if (SlotAssignment.getGeneration(releaseEpoch) == 0) {
+      return disputed;
+    }
+    for (int slot = range.first(); slot <= range.last(); slot++) {
+      if (ownsSlot(slot) && releaseEpoch > getEpoch(slot)) {
+        disputed.set(slot);
+      }
+    }
+    return disputed;
+  }
+
   public SlotSet selectSlots(Predicate<SlotAssignment> filter) {
     return new SlotSet(assignments.stream().filter(filter).map(SlotAssignment::slots).toList());
   }

@@ -3,6 +3,7 @@ package io.rejoindb.admin.status;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
@@ -34,7 +35,7 @@ final class ReleaseAnalysis {
             .flatMap(ownership -> ownership.moves().stream())
             .filter(move -> move.step() == SlotMove.Step.RELEASED)
             .forEach(move -> checkRelease(view, move, ownershipByGroup, isComplete, problems)));
-    views.forEach(view -> checkDisputes(view, ownershipByGroup, problems));
+    views.forEach(view -> checkDisputes(view, ownershipByGroup, isComplete, problems));
     views.stream()
         .filter(ReleaseAnalysis::isRetired)
         .forEach(view ->
@@ -119,7 +120,10 @@ final class ReleaseAnalysis {
 
   /** Also removes the advice to delete retained rows that may be the newest of a disputed slot. */
   private static void checkDisputes(
-      GroupView view, Map<GroupId, SlotOwnership> ownershipByGroup, List<Problem> problems) {
+      GroupView view,
+      Map<GroupId, SlotOwnership> ownershipByGroup,
+      boolean isComplete,
+      List<Problem> problems) {
     SlotSet disputed = view.getDisputedSlots();
     if (disputed.isEmpty()) {
       return;
@@ -157,6 +161,12 @@ final class ReleaseAnalysis {
       advice =
           "To serve those rows and delete this group's, run claim-slots --group %s --resolve-disputes, and then %s."
               .formatted(view.group(), String.join(" and ", claimCommands));
+    } else if (isComplete
+        && claimable.union(findReleasesWithoutRows(ownershipByGroup)).containsAll(disputed)) {
+      claimCommands.addFirst("claim-slots --group %s --resolve-disputes".formatted(view.group()));
+      advice =
+          "No group has the newer rows of slots %s any more. To serve this group's older rows of them, run %s."
+              .formatted(disputed.subtract(claimable), String.join(", and then ", claimCommands));
     } else {
       advice = REPEAT_ADVICE;
     }
@@ -166,6 +176,14 @@ final class ReleaseAnalysis {
             view.group(),
             "It refuses slots %s, because another group may have newer rows. %s"
                 .formatted(disputed, advice)));
+  }
+
+  /** Returns the slots that a later release disputes, and of which no move has rows. */
+  private static SlotSet findReleasesWithoutRows(Map<GroupId, SlotOwnership> ownershipByGroup) {
+    return ownershipByGroup.values().stream()
+        .flatMap(ownership -> ownership.moves().stream())
+        .map(SlotMove::slots)
+        .reduce(SlotCoverage.compute(ownershipByGroup).disputed(), SlotSet::subtract);
   }
 
   private static SlotSet getReleasedSlots(SlotOwnership ownership) {

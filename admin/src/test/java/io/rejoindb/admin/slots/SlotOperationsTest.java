@@ -417,6 +417,17 @@ class SlotOperationsTest {
   }
 
   @Test
+  void statusAdvisesAResolutionOfALaterReleaseOnlyIfNoGroupHasItsRows() {
+    assignAtTarget(SlotAssignment.startGeneration(1, 0), new GroupId(2));
+    source.slots = new SlotsReport(SOURCE, true, source.slots.ownership(), List.of(), false, SLOTS);
+    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
+        .contains("claim-slots --group 0 --resolve-disputes");
+
+    cluster.setLeader(new GroupId(2), null);
+    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS)).doesNotContain("--resolve-disputes");
+  }
+
+  @Test
   void plansNoMoveOfSlotsWithTwoOwners() {
     assignAtTarget(1, null);
     var planner = new MovePlanner(cluster.client, () -> FakeCluster.createPoller(Duration.ZERO));

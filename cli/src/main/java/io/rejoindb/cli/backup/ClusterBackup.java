@@ -150,11 +150,9 @@ public final class ClusterBackup {
               PortableSettings.copyFrom(config).literals(),
               startedAt,
               List.copyOf(copies.values()));
-      SlotSet disputedSlots = readDisputedSlots(manifest);
-      SlotSet movedSlots =
-          SlotCoverage.compute(manifest.getOwnershipByGroup())
-              .getInexactSlots()
-              .union(disputedSlots);
+      SlotCoverage coverage = SlotCoverage.compute(manifest.getOwnershipByGroup());
+      SlotSet disputedSlots = readDisputedSlots(manifest).union(coverage.disputed());
+      SlotSet movedSlots = coverage.getInexactSlots().union(disputedSlots);
       List<GroupId> omittedGroups =
           config.getLayout().getGroups().stream()
               .filter(group -> !copies.containsKey(group))

@@ -139,7 +139,7 @@ public record RestorePoint(
         return alignToOwners(slots.intersect(involvedSlots), groups);
       }
       throw new AdminException(
-          "at %s, slots %s have no single owner: they were moving, or %s lacks an ownership file or a group; the latest earlier time at which they have one is %s"
+          "at %s, slots %s have no single owner: they were moving or disputed, or %s lacks an ownership file or a group; the latest earlier time at which they have one is %s"
               .formatted(
                   time, unclearSlots, backups.resolve(GroupArchive.DIRECTORY_NAME), alignedTime));
     }

@@ -9,6 +9,7 @@ import io.rejoindb.cli.transfer.RecordSelection;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -96,6 +97,29 @@ class MovedSlotsRestoreTest {
     coverage.recordDispute(group.archive, group.archive.findLastDispute());
 
     assertThat(coverage.isExact()).isTrue();
+  }
+
+  @Test
+  void aLaterReleaseOfClaimedSlotsIsAGapUntilTheResolution() throws IOException {
+    long releaseEpoch = SlotAssignment.startGeneration(1, 0);
+    ArchivedCluster.Group claimant = cluster.getGroup(1);
+    claimant.setOwnership(
+        claimant.getOwnership().assignSlots(MOVED_SLOTS, releaseEpoch, new GroupId(2)), 5);
+    ArchiveCoverage coverage = new ArchiveCoverage(backups, System::nanoTime);
+    coverage.recordBackup(RestorePoint.select(backups, null).manifest());
+
+    assertThat(coverage.isExact()).isFalse();
+
+    ArchivedCluster.Group owner = cluster.getGroup(0);
+    long resolutionEpoch = SlotAssignment.computeAdoptionEpoch(releaseEpoch);
+    owner.setOwnership(owner.getOwnership().assignSlots(MOVED_SLOTS, resolutionEpoch, null), 8);
+    coverage.recordOwnership(owner.archive, owner.getOwnership());
+    archiveAllGroups(10);
+
+    assertThat(coverage.isExact()).isTrue();
+    assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("have no single owner");
+    assertThatThrownBy(() -> exportGroups(7, 0)).hasMessageContaining("have no single owner");
+    assertThat(exportGroups(9)).contains("{b}moved");
   }
 
   @Test

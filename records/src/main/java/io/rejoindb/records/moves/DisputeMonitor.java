@@ -128,13 +128,8 @@ final class DisputeMonitor {
   private BitSet findLaterReleases(SlotOwnership own) {
     BitSet released = new BitSet();
     for (SlotClaim hint : context.listReleaseHints()) {
-      if (context.port.isRemoved(hint.owner())) {
-        continue;
-      }
-      for (int slot = hint.slots().first(); slot <= hint.slots().last(); slot++) {
-        if (own.ownsSlot(slot) && hint.epoch() > own.getEpoch(slot)) {
-          released.set(slot);
-        }
+      if (!context.port.isRemoved(hint.owner())) {
+        released.or(own.findSlotsDisputedByRelease(hint.slots(), hint.epoch()));
       }
     }
     return released;
