@@ -128,18 +128,14 @@ public final class Operator {
     if (history == null || history.isUnrelatedTo(best)) {
       return history != null;
     }
-    boolean isBlocked = reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY);
-    if (history.isSuccessorOf(best)) {
-      return isBlocked; // Only a witness, or a log without its own seat, is ahead of the best.
+    // Members must leave an ancestor by themselves if a majority holds its successor.
+    History successor = history.isSuccessorOf(best) ? history : best;
+    if (!reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY) || isHeldByMajority(successor)) {
+      return false;
     }
-    if (history.equals(best)) {
-      return isBlocked && !committedLog.hasServed(best.id()) && hasAncestorLog(best);
-    }
-    // A member must leave a replaced history by itself, unless the successor has lost its majority.
-    return committedLog.hasServed(best.id())
-        && isBlocked
-        && faultBound.isExceeded()
-        && !isHeldByMajority(best);
+    return committedLog.hasServed(successor.id())
+        ? faultBound.isExceeded() && !history.equals(best)
+        : history.equals(successor) && hasAncestorLog(successor);
   }
 
   private boolean isHeldByMajority(History history) {

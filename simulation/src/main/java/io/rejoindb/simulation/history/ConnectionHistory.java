@@ -5,6 +5,7 @@ import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of one connection, in the order of sending. */
@@ -19,6 +20,9 @@ public final class ConnectionHistory {
 
   /** Longer than the server waits for the end of a pipeline. */
   private static final long MAX_CLOSE_DELAY_MILLIS = 1_000;
+
+  /** The server's 10 checks take at least 90 ms, less 20 ms that a segment can be in transit. */
+  private static final long MIN_PIPELINE_GAP_MILLIS = 70;
 
   final boolean hasIndependentWrites;
   private final String name;
@@ -81,7 +85,7 @@ public final class ConnectionHistory {
     if (index < 0) {
       return 0;
     }
-    long limitMillis = operations.get(index).pipeline.sendTimeMillis - MAX_CLOSE_DELAY_MILLIS;
+    long limitMillis = getSendTimeMillis(index) - MAX_CLOSE_DELAY_MILLIS;
     return operations.stream()
         .filter(each -> each.pipeline.sendTimeMillis <= limitMillis)
         .mapToInt(each -> each.pipeline.firstPendingIndex)
@@ -96,10 +100,22 @@ public final class ConnectionHistory {
         && operations.get(nextIndex).pipeline.firstPendingIndex < nextIndex;
   }
 
-  private static boolean isBlockedBy(Operation later, Operation refused) {
+  /** The rest of a refused pipeline gets errors, and only a later pipeline needs a close. */
+  private boolean isSentAfterPause(Operation later, Operation refused) {
+    return IntStream.range(refused.index, later.index)
+        .mapToLong(index -> getSendTimeMillis(index + 1) - getSendTimeMillis(index))
+        .anyMatch(gapMillis -> gapMillis >= MIN_PIPELINE_GAP_MILLIS);
+  }
+
+  private long getSendTimeMillis(int index) {
+    return operations.get(index).pipeline.sendTimeMillis;
+  }
+
+  private boolean isBlockedBy(Operation later, Operation refused) {
     return later.index > refused.index
         && !later.hasResult()
         && later.executions.isEmpty()
+        && (refused.mayBeRedirected() || isSentAfterPause(later, refused))
         && (later.content.isWrite() || refused.mayBeRedirected())
         && (!refused.isRedirectedToGroup() || later.keyPartition.equals(refused.keyPartition));
   }

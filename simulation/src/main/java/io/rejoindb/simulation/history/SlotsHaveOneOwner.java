@@ -60,7 +60,7 @@ final class SlotsHaveOneOwner {
         if (move.step() == SlotMove.Step.FROZEN) {
           frozenStates.putIfAbsent(new Freeze(move), state);
         } else if (move.step() == SlotMove.Step.READY) {
-          inheritFrozenState(parent.ownership, move);
+          inheritFrozenState(parent.ownership, step.ownership, move);
         }
       }
       for (String partition : ModelState.PARTITIONS) {
@@ -80,13 +80,24 @@ final class SlotsHaveOneOwner {
   }
 
   /** The rest of a partly claimed import keeps its rows under a new move id. */
-  private void inheritFrozenState(SlotOwnership previous, SlotMove rest) {
+  private void inheritFrozenState(SlotOwnership previous, SlotOwnership current, SlotMove rest) {
     for (SlotMove whole : previous.listMoves(rest.slots())) {
       if (whole.step() == SlotMove.Step.READY && !whole.id().equals(rest.id())) {
+        if (!isRestOf(rest, whole, current)) {
+          throw Violation.createFor(
+              this, "move %s is not the unclaimed part of move %s".formatted(rest, whole));
+        }
         ModelState frozenState = frozenStates.getOrDefault(new Freeze(whole), ModelState.EMPTY);
         frozenStates.put(new Freeze(rest), frozenState);
       }
     }
+  }
+
+  private static boolean isRestOf(SlotMove rest, SlotMove whole, SlotOwnership ownership) {
+    return !rest.slots().equals(whole.slots())
+        && rest.slots().equals(whole.slots().subtract(ownership.getOwnedSlots()))
+        && rest.peer().equals(whole.peer())
+        && rest.freezeNumber() == whole.freezeNumber();
   }
 
   private void checkOnlyOwner(CommittedPath path, Step step, String partition) {

@@ -164,12 +164,16 @@ final class ForcedRecoveryScenarios {
   /** A majority stores a forced history that never commits. The witness must keep its position. */
   static void abandonHistoryOfMajority(Script script) {
     var intactVolumes = startOnWrongVolumes(script, script.copyVolumes("A"));
+    forceUncommittedHistoryOnMajority(script);
+    returnToIntactVolumes(script, intactVolumes);
+    checkNoDataIsSetAside(script);
+  }
+
+  static void forceUncommittedHistoryOnMajority(Script script) {
     script.dropMessages((_, _, message) -> message instanceof Message.AppendResponse);
     script.getGroup().operator().forceRecover();
     script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
     script.settle();
-    returnToIntactVolumes(script, intactVolumes);
-    checkNoDataIsSetAside(script);
   }
 
   private static void forceUncommittedHistory(Script script) {
@@ -221,7 +225,7 @@ final class ForcedRecoveryScenarios {
    *
    * @return the intact volumes of all members
    */
-  private static Map<Member, SimulatedVolume> startOnWrongVolumes(
+  static Map<Member, SimulatedVolume> startOnWrongVolumes(
       Script script, Map<Member, SimulatedVolume> staleVolume) {
     script.requireWrite();
     script.settle();
