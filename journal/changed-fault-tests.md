@@ -103,6 +103,21 @@ A second reader who wrote none of the change read the edits from d40fc5bf to fe8
 | `SlotOperationsTest` | New cases, and `null` for a report's new field | As strict |
 | `StoredClaimsTest`, `PipelineRefusalTest` | New cases and an extracted constant | As strict |
 
+## What the simulator still accepts beyond ad7e6fde
+
+Three classes were narrowed, and a second reader checked the change and added `OperatorTest`. These rows replace the earlier ones on those classes.
+Seeds 73,100,000 to 73,109,999 passed. Two cases of `ConnectionHistoryTest` and one of `OperatorTest` fail with the former classes.
+
+| Class | No longer accepted | Still accepted beyond ad7e6fde | The promise that needs it |
+| --- | --- | --- | --- |
+| `ConnectionHistory` | A close within a refused pipeline, before 450 ms, unless the refusal may be a redirection | Without `independent-writes`, a close before 450 ms if an operation behind a refused write was not executed. It must be a write behind a pause of at least 70 ms. Behind `MOVED`, or an aborted transaction that may hide one, it may be any operation and needs no pause; behind a redirection to another group it must have the same slot. It must be unanswered, or have been so when the last answered operation was sent. If it had a pipelined successor, 1 s earlier suffices, and two such intervals if the server has ever paused. | A refused write stops those behind it. No timer shows that the client has read the error, so [the server closes](bugs/pipeline-hole.md). The promise needs the close; 70 ms and 1 s are margins of the checker. |
+| `Operator` | Emptying the volumes of a successor history that a majority of the data members holds, that has served while the run is within the fault bound, or that has never served while no data member holds an ancestor | While a member reports `OTHER_HISTORY` and no majority holds the successor, it empties the volumes of a successor that never served, if a data member holds an ancestor. This can happen within the bound. If the successor has served, and only beyond the bound, it empties the volumes of the best log's ancestors and successors. | Restarting on the right volumes loses nothing. A replica cannot tell an [abandoned history](bugs/abandoned-force-recover-wipes-live-group.md) from one that has acknowledged writes, so it waits for an operator. |
+| The same | | It repeats `force-recover` once after the verification that the first request starts. If no log has its holder's seat, it addresses a member without a log that has a seat in one; ad7e6fde ended such a run as `ALL_LOGS_LOST`. | `force-recover` restarts a group from its best surviving log. |
+| `SlotsHaveOneOwner` | A ready import that replaces another without being its unclaimed part, with the same peer and freeze number. ad7e6fde accepted that too. No test causes this violation. | After a forced history, a target that acquires slots without a freeze number in its previous step must have the rows of that move's committed release. ad7e6fde expected no rows there. | A move loses no acknowledged write. |
+
+The first draft of `SlotsHaveOneOwner` expected no rows for such a replaced import, and so would have accepted their loss. It now reports a violation.
+Where `Operator` no longer empties a volume, a run beyond the bound gets `force-recover`, as at ad7e6fde.
+
 ## Arguments
 
 | Argument | Verdict | Not considered there |
