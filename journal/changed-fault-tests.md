@@ -118,6 +118,12 @@ Seeds 73,100,000 to 73,109,999 passed. Two cases of `ConnectionHistoryTest` and 
 The first draft of `SlotsHaveOneOwner` expected no rows for such a replaced import, and so would have accepted their loss. It now reports a violation.
 Where `Operator` no longer empties a volume, a run beyond the bound gets `force-recover`, as at ad7e6fde.
 
+## The limit of `VerifyFilesTest`
+
+Its first limit of 3 s is not restored, since the scrubber took up to 3.7 s on a saturated machine. The test now counts passes instead: at most 2 may be seen between the damage and its report,
+where 3 s had room for 3. With a scrubber that ignored its first three finds, two of the three cases failed. `VolumeScrubberTest` limits the time between passes;
+only the timeout of 60 s limits the duration of a pass. This paragraph is by the change's author.
+
 ## Arguments
 
 | Argument | Verdict | Not considered there |

@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.StateVerifier;
@@ -13,11 +14,16 @@ import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchEvent;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** {@code verify} on a leader whose files are damaged beneath its caches. */
 class VerifyFilesTest {
   private static final int DAMAGE_OFFSET = 10;
+
+  /** Fewer passes than can start in 3 s. A time limit would depend on the machine's load. */
+  private static final int MAX_PASS_COUNT = 2;
 
   @TempDir Path directory;
   private InProcessCluster cluster;
@@ -123,9 +132,43 @@ class VerifyFilesTest {
 
     damageFirstFile(leader, parent, glob);
 
-    cluster.getRun(leader).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
-    cluster.awaitGroup(GroupStatus::healthy);
+    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
+      cluster.getVolume(leader).register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      assertThat(countPassesUntilCorruption(watcher)).isLessThanOrEqualTo(MAX_PASS_COUNT);
+      cluster.awaitGroup(GroupStatus::healthy);
+      await("a pass that the watcher detects")
+          .atMost(InProcessCluster.TIMEOUT)
+          .until(() -> countNewPasses(watcher) > 0);
+    }
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
+  }
+
+  private long countPassesUntilCorruption(WatchService watcher) {
+    AtomicLong passCount = new AtomicLong();
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(() -> {
+          long newPassCount = countNewPasses(watcher);
+          boolean isReported =
+              cluster.getRun(leader).logLines().stream()
+                  .anyMatch(line -> line.contains("event=" + LifecycleEvent.VOLUME_CORRUPT));
+          passCount.addAndGet(isReported ? 0 : newPassCount);
+          return isReported;
+        });
+    return passCount.get();
+  }
+
+  /** Each pass of the scrubber creates one checkpoint directory. */
+  private static long countNewPasses(WatchService watcher) {
+    WatchKey key = watcher.poll();
+    if (key == null) {
+      return 0;
+    }
+    List<WatchEvent<?>> events = key.pollEvents();
+    key.reset();
+    return events.stream()
+        .filter(event -> String.valueOf(event.context()).matches("export-\\d+"))
+        .count();
   }
 
   private void damageFirstFile(String member, String parent, String glob) throws IOException {
