@@ -66,9 +66,9 @@ final class Dispatcher {
     LoadShedder shedder = hasTopology ? getShedder(call) : null;
     boolean isAccepted = shedder == null ? hasInboxCapacity() : call.tryAdmit(shedder);
     if (isAccepted || isCurrentThread()) {
-      addToInbox(call, /* mayFailInline= */ true);
+      addToInbox(call, /* isDeferredRefusal= */ false);
     } else if (!InlineRefusals.tryAcquire()) {
-      addToInbox(call, /* mayFailInline= */ false);
+      addToInbox(call, /* isDeferredRefusal= */ true);
     } else if (shedder == null) {
       call.fail(CallQueue.FULL_REASON, null);
     } else {
@@ -88,10 +88,14 @@ final class Dispatcher {
 
   /**
    * Only the first call of a batch wakes the I/O thread. A call behind a long backlog has to wait
-   * anyway, so it does so after a delay, which saves system calls in the client and the server.
+   * anyway, so it does so after a delay, which saves system calls in the client and the server. So
+   * does a deferred refusal: if the I/O thread preempted the caller and failed the future at once,
+   * a retry would continue on the caller's stack.
    */
-  private void addToInbox(Call<?> call, boolean mayFailInline) {
-    boolean canDelay = !isCurrentThread() && call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT;
+  private void addToInbox(Call<?> call, boolean isDeferredRefusal) {
+    boolean canDelay =
+        !isCurrentThread()
+            && (isDeferredRefusal || call.getBacklogCount() >= MIN_DELAYED_BACKLOG_COUNT);
     String reason;
     Throwable cause = null;
     synchronized (inboxLock) {
@@ -109,7 +113,7 @@ final class Dispatcher {
         }
       }
     }
-    if (mayFailInline && InlineRefusals.tryAcquire()) {
+    if (!isDeferredRefusal && InlineRefusals.tryAcquire()) {
       call.fail(reason, cause);
     } else {
       InlineRefusals.deferFailure(call, reason, cause);

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -662,6 +663,23 @@ class RejoinClientTest {
       retryWrite(full, 50_000, lastFailure);
 
       assertThat(lastFailure.join()).isInstanceOf(NotAppliedException.class);
+    }
+  }
+
+  @Test
+  void deferredRefusalLeavesItsCallerTimeToAddADependentAction() throws InterruptedException {
+    try (RejoinClient full = createClientWithFullWriteQueue()) {
+      waitUntil(() -> first.dataRequests.size() >= 2);
+      List<Duration> delays = new ArrayList<>();
+
+      for (int round = 0; round < 200; round++) {
+        long startNanos = System.nanoTime();
+        IntStream.range(0, InlineRefusals.DEFERRAL_INTERVAL)
+            .forEach(index -> full.submit(WRITE).exceptionally(failure -> 0L).join());
+        delays.add(Duration.ofNanos(System.nanoTime() - startNanos));
+      }
+
+      assertThat(delays).allMatch(delay -> delay.toMillis() >= 1);
     }
   }
 
