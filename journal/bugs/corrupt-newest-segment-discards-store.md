@@ -14,7 +14,7 @@ A related mistake was found by reading: a member that had partly caught up hid i
 
 **Cost.** Free space for a copy of the store. A start that finds a corrupt log reads its newest segment again.
 
-**What remains.** Nothing is restored if the store lacks a corrupt entry before the last intact one, or if the newest segment is missing or truncated. The data stays in `set-aside-N`.
+**What remains.** Nothing is restored if the store lacks a corrupt entry before the last intact one. The data stays in `set-aside-N`. A missing or truncated newest segment was [fixed later](lost-newest-segment-blocks-restore.md).
 
 **Tests.** `LastSurvivorTest.keepsItsStoreWhenTheLogCannotBeOpened`, `RecoverySourceTest.restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment`, and in `RecoveryOperationsTest`
 `namesTheSetAsideDataOfAGroupWithoutALog` and `refusesACorruptLogOfUnknownLengthUnlessTheSourceHasReadmittedItsMember`.

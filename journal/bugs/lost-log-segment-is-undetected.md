@@ -9,7 +9,7 @@ acknowledged writes.
 So did zeros from some batch to the end of the segment, and any damage to the last batch.
 
 **Fix.** After each batch is synced, and before its append returns, the log syncs an end mark in `newest-segment`: the segment's number and the offset. Opening does the same for the batches that it finds.
-A scan that ends before the mark reports corruption. Witnesses use the same log. If the newest segment keeps an intact batch, `force-recover` can restore what remains.
+A scan that ends before the mark reports corruption. Witnesses use the same log. `force-recover` can [restore what remains](lost-newest-segment-blocks-restore.md).
 
 The mark is a lower bound, so an intact volume raises no alarm, and no format version changes:
 

@@ -15,7 +15,9 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.image.ImageSource;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -315,6 +317,58 @@ class RecoverySourceTest {
 
     assertThat(directory.resolve("set-aside-1")).isNotEmptyDirectory();
     assertThat(subject.volume.getLogSummary().lastIndex()).isEqualTo(new LogIndex(expectedIndex));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "deleted, false, 23",
+    "deleted, true, 30",
+    "zeroed, false, 23",
+    "truncated, false, 25",
+    "all deleted, true, 30"
+  })
+  void restoresWhatRemainsOfALogThatHasLostItsNewestSegment(
+      String damage, boolean isFlushed, int expectedIndex) throws IOException {
+    if (isFlushed) {
+      subject.stores.current.requestFlush();
+    }
+    subject.volume.close();
+    Path newestSegment = listSegments("data-1/log").getLast();
+    byte[] contents = Files.readAllBytes(newestSegment);
+    switch (damage) {
+      case "deleted" -> Files.delete(newestSegment);
+      case "zeroed" -> Files.write(newestSegment, new byte[contents.length]);
+      case "truncated" -> Files.write(newestSegment, Arrays.copyOf(contents, 2 * BLOCK));
+      default -> {
+        for (Path segment : listSegments("data-1/log")) {
+          Files.delete(segment);
+        }
+      }
+    }
+
+    subject.reopen();
+    assertThat(subject.volume.getState().history()).isNull();
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::lastPosition)
+        .isEqualTo(ENTRIES.get(expectedIndex - 1).position());
+
+    reopenAndRestoreLog();
+    assertThat(subject.volume.getLogSummary().lastIndex()).isEqualTo(new LogIndex(expectedIndex));
+  }
+
+  @Test
+  void restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix() throws IOException {
+    subject.volume.appendEntries(createEntries(1, 31, 35, 100));
+    List<LogEntry> replacement = createEntries(2, 31, 32, 100);
+    subject.volume.appendEntries(replacement);
+    subject.volume.applyEntries(replacement);
+    subject.stores.current.requestFlush();
+    Files.delete(listSegments("data-1/log").getLast());
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.volume.getLogSummary().lastPosition())
+        .isEqualTo(replacement.getLast().position());
   }
 
   @Test

@@ -24,7 +24,15 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
   }
 
   /** The intact batches of a segment. {@code layout} is null if the first one is damaged. */
-  private record SegmentContents(@Nullable LogLayout layout, List<LogEntry> entries) {}
+  private record SegmentContents(@Nullable LogLayout layout, List<LogEntry> entries) {
+    /** Returns null if no batch is intact. */
+    @Nullable LogPosition findLastPosition() {
+      if (!entries.isEmpty()) {
+        return entries.getLast().position();
+      }
+      return layout == null ? null : layout.range().getLastPosition();
+    }
+  }
 
   /** Returns the position of the last entry, or {@code base} if there is none. */
   public LogPosition findLastPosition() throws IOException {
@@ -58,11 +66,10 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
     return appendEntries(newest.entries(), last, sink);
   }
 
+  /** A suffix of an earlier term than base was replaced, in a segment that is lost. */
   private boolean endsBeforeBase(SegmentContents newest) {
-    LogLayout layout = newest.layout();
-    return newest.entries().isEmpty()
-        ? layout != null && base.index().isAfter(layout.range().lastIndex())
-        : base.index().isAfter(newest.entries().getLast().index());
+    LogPosition last = newest.findLastPosition();
+    return last == null || base.index().isAfter(last.index()) || base.term().isAfter(last.term());
   }
 
   /** Besides the layout, only an entry of the same leader proves that the log contains base. */
@@ -89,21 +96,18 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
     return end;
   }
 
+  /** Returns the newest segment with an intact batch, which may precede the log's end mark. */
   private SegmentContents readNewestSegment() throws IOException {
-    if (disk.isDirectory(directory)) {
-      long newestNumber =
-          new NewestSegmentFile(disk, directory, options).readMark().segmentNumber();
-      for (SegmentId id : LogTail.listSegmentFiles(disk, directory).reversed()) {
-        if (id.number() < newestNumber) {
-          break;
-        }
-        SegmentContents contents = readSegment(id);
-        if (contents.layout() != null || !contents.entries().isEmpty()) {
-          return contents;
-        }
+    if (!disk.isDirectory(directory)) {
+      throw describeGap();
+    }
+    for (SegmentId id : LogTail.listSegmentFiles(disk, directory).reversed()) {
+      SegmentContents contents = readSegment(id);
+      if (contents.findLastPosition() != null) {
+        return contents;
       }
     }
-    throw describeGap();
+    return new SegmentContents(null, List.of());
   }
 
   private SegmentContents readSegment(SegmentId id) throws IOException {
@@ -115,7 +119,6 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
           batch = reader.findIntactBatch()) {
         if (batch.layout() != null) {
           layout = batch.layout();
-          reader.checkSize(layout.segments().getLast());
         }
         entries.addAll(batch.entries());
       }
