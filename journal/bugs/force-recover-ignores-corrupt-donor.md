@@ -18,7 +18,7 @@ If the owner had already set the corrupt data aside, the donor offered the new, 
 | Set aside on a misplaced volume, whose rebuild had adopted the history and was then interrupted | The donor's status reports that log in `foreign_volume`. The command waits unless the offered log or the source's is as late. |
 | Offered by a donor that the command saw, but the forcing member did not, after a withdrawal or behind a partition | The request lists the offered logs, and those of members without a seat. The member rejects it while it may lack their entries. |
 
-**Cost.** A witness that cannot be started must be named. So must a process whose volume has an unreadable identity, and a donor whose set-aside log has an unknown end.
+**Cost.** A witness that cannot be started must be named. So must a process whose volume has an unreadable identity, and a donor whose set-aside log has an unknown end, unless its volume was [admitted again](readmitted-donor-blocks-force-recover.md).
 The last two fixes need this build on the donor and the forcing member. An earlier build reports no owner either, so the command waits for any volume that it refuses and does not offer.
 
 **Tests.** `waitsForARefusedVolumeThatIsNotOffered`, `waitsForARefusedVolumeOfAWitness`, `waitsForAStoppedWitness`, `waitsForASetAsideLogOnADonorIfItMayBeTheLatest`

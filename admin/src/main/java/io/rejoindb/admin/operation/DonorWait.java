@@ -110,13 +110,21 @@ final class DonorWait {
       return Optional.of("the volume that " + status.name() + " refuses and does not offer");
     }
     return findLogs(status)
-        .filter(logs -> mayHaveLaterCorruptLog(logs, source))
+        .filter(logs -> mayHaveLaterCorruptLog(status, logs, source))
         .map(_ -> "the volume with set-aside data that " + status.name() + " refuses");
   }
 
   private static boolean mayHaveLaterCorruptLog(
-      ForeignVolume.Logs logs, GroupView.@Nullable Responder source) {
+      ProcessStatus status, ForeignVolume.Logs logs, GroupView.@Nullable Responder source) {
+    boolean isReadmitted =
+        logs.admitted()
+            || (source != null
+                && streamOffers(status)
+                    .anyMatch(offer ->
+                        ForcedRecoveryCheck.hasAdmitted(
+                            source, offer.owner(), logs.generations())));
     return ProcessStatus.SetAsideLog.streamLogs(logs.corruptLog())
+        .filter(log -> log.lastPosition() != null || !isReadmitted)
         .anyMatch(log ->
             logs.history().ancestors().stream().noneMatch(id -> id.equals(log.historyId()))
                 && !isCoveredBy(log, logs.history(), logs.lastPosition())

@@ -7,6 +7,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
@@ -153,12 +154,19 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
           : "";
     }
     // The positions cannot be compared. A log that has admitted the member again is the later one.
-    Seat seat =
-        Objects.requireNonNull(source.core().membership()).membership().findSeat(responder.name());
-    boolean isReadmitted = seat != null && seat.isMatchedBy(responder.report().generations());
+    boolean isReadmitted = hasAdmitted(source, responder.name(), responder.report().generations());
     return responder.core().membership() == null || (hasSameHistory(log, source) && !isReadmitted)
         ? " %s has set corrupt data aside, which may have a later log.".formatted(responder.name())
         : "";
+  }
+
+  /**
+   * Returns whether {@code generations} match {@code member}'s seat in the log of {@code source}.
+   */
+  static boolean hasAdmitted(
+      GroupView.Responder source, MemberName member, List<GenerationId> generations) {
+    Seat seat = Objects.requireNonNull(source.core().membership()).membership().findSeat(member);
+    return seat != null && seat.isMatchedBy(generations);
   }
 
   private static Stream<ProcessStatus.SetAsideLog> streamCorruptLogs(

@@ -1,9 +1,11 @@
 package io.rejoindb.admin.protocol;
 
 import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,14 @@ public record ForeignVolume(ClusterId cluster, @Nullable GroupId group, @Nullabl
    * The end of the offered log, and the log that it has replaced.
    *
    * @param corruptLog null unless the volume's data has replaced corrupt data
+   * @param generations those that the volume lists, which all began after any corruption
+   * @param admitted whether the last membership of the offered log names one of {@code
+   *     generations}; false until the volume is verified
    */
   public record Logs(
-      History history, LogPosition lastPosition, ProcessStatus.@Nullable SetAsideLog corruptLog) {}
+      History history,
+      LogPosition lastPosition,
+      ProcessStatus.@Nullable SetAsideLog corruptLog,
+      List<GenerationId> generations,
+      boolean admitted) {}
 }

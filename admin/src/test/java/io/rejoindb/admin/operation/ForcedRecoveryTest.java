@@ -201,7 +201,8 @@ class ForcedRecoveryTest {
     var setAside =
         new ProcessStatus.SetAsideLog(
             history.id(), setAsideIndex == null ? null : createPosition(setAsideIndex), true, null);
-    var logs = new ForeignVolume.Logs(history, createPosition(offeredIndex), setAside);
+    var logs =
+        new ForeignVolume.Logs(history, createPosition(offeredIndex), setAside, List.of(), false);
     FakeProcess donor =
         refuseVolumeOfWitness(new ForeignVolume(cluster.config.getClusterId(), GROUP, logs));
     donor.offer = new VolumeOffer(getMember(2).name, true);
@@ -211,6 +212,32 @@ class ForcedRecoveryTest {
     }
     assertThat(isAwaited ? recoverGroup("orders-witness-0") : recoverGroup())
         .contains("serves a new history");
+  }
+
+  @ParameterizedTest(name = "readmitted by the log of the {0}, set aside up to {1}")
+  @CsvSource({"source, , false", "donor, , false", "source, 100001, true", "donor, 100001, true"})
+  void waitsForAReadmittedVolumeOnlyIfItsSetAsideLogIsKnownToBeLater(
+      String logHolder, Long setAsideIndex, boolean isAwaited) {
+    FakeProcess owner = getMember(2);
+    LogPosition end = setAsideIndex == null ? null : createPosition(setAsideIndex);
+    boolean isAdmittedByOwnLog = logHolder.equals("donor");
+    var logs =
+        new ForeignVolume.Logs(
+            owner.history,
+            createPosition(7),
+            new ProcessStatus.SetAsideLog(owner.history.id(), end, false, null),
+            isAdmittedByOwnLog
+                ? List.of()
+                : List.of(owner.membership.findSeat(owner.name).generation().id()),
+            isAdmittedByOwnLog);
+    refuseVolumeOfWitness(new ForeignVolume(cluster.config.getClusterId(), GROUP, logs)).offer =
+        new VolumeOffer(owner.name, true);
+
+    if (isAwaited) {
+      assertNotForced("set-aside data that orders-witness-0 refuses");
+    } else {
+      assertThat(recoverGroup()).contains("serves a new history");
+    }
   }
 
   @Test

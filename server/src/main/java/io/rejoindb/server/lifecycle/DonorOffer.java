@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.records.store.RocksStoreFactory;
 import io.rejoindb.server.core.Core;
@@ -49,6 +51,7 @@ final class DonorOffer implements ImageProvider {
   private @Nullable Core core;
   private boolean withdrawn;
   private boolean outdated;
+  private boolean admitted;
 
   /** The lock, which a verification, confirmations and transfers share while they overlap. */
   private @Nullable LocalDisk lockedDisk;
@@ -73,11 +76,13 @@ final class DonorOffer implements ImageProvider {
     return log.owner();
   }
 
-  ForeignVolume.Logs describeLogs() {
+  synchronized ForeignVolume.Logs describeLogs() {
     return new ForeignVolume.Logs(
         requireNonNull(log.state().history()),
         log.range().getLastPosition(),
-        corruptLog == null ? null : SetAsideLogs.convertLog(corruptLog));
+        corruptLog == null ? null : SetAsideLogs.convertLog(corruptLog),
+        log.state().generations(),
+        admitted);
   }
 
   /** Starts a donor core, and verifies the volume in the background, which reads all of it. */
@@ -125,7 +130,7 @@ final class DonorOffer implements ImageProvider {
     try {
       LocalDisk disk = lockUnchangedVolume();
       try (Closeable _ = this::releaseLock) {
-        openVolume(disk);
+        reportAdmission(openVolume(disk).getLogSummary().memberships());
       }
       announceOffer(new VolumeOffer(getOwner().member(), true));
       node.logEvent(
@@ -136,6 +141,17 @@ final class DonorOffer implements ImageProvider {
       withdraw();
       node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, Supervisor.describeFailure(failure));
     }
+  }
+
+  /** Updates the process's status with the {@code memberships} of the verified volume. */
+  private synchronized void reportAdmission(List<MembershipEntry> memberships) {
+    if (withdrawn || memberships.isEmpty()) {
+      return;
+    }
+    VolumeOwner owner = getOwner();
+    Seat seat = memberships.getLast().membership().findSeat(owner.member());
+    admitted = seat != null && seat.isMatchedBy(log.state().generations());
+    node.setForeignVolume(new ForeignVolume(owner.cluster(), owner.group(), describeLogs()));
   }
 
   private void confirmOffer(Runnable onConfirmed) {

@@ -89,6 +89,8 @@ class DonatedRecoverySourceTest {
     ForeignVolume.Logs logs = startDonor(volume).status().foreignVolume().logs();
 
     assertThat(logs.corruptLog().historyId()).isEqualTo(logs.history().id());
+    assertThat(logs.admitted()).isTrue();
+    assertThat(logs.generations()).isNotEmpty();
   }
 
   private Observation startDonor(Path volume) throws Exception {
