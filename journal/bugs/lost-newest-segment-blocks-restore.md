@@ -13,5 +13,6 @@ Three related cases are restored too: a truncated newest segment, a store whose 
 **Cost.** Such a member no longer has a log of unknown length, so the command takes a log that is as long as the remainder without `--lost-member`, as it does after a lost tail.
 
 **What remains.** Nothing is restored if the whole `log` directory is missing, or if a running member found the loss: it records the end that it knew, which the remainder does not reach.
+`RecoverySourceTest.offersAFlushedStoreWhoseLogDirectoryIsMissing`, expected to fail, shows the first case. The second is from reading.
 
 **Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -354,6 +355,23 @@ class RecoverySourceTest {
 
     reopenAndRestoreLog();
     assertThat(subject.volume.getLogSummary().lastIndex()).isEqualTo(new LogIndex(expectedIndex));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-newest-segment-blocks-restore.md",
+      withExceptions = AssertionError.class)
+  void offersAFlushedStoreWhoseLogDirectoryIsMissing(@TempDir Path otherDirectory)
+      throws IOException {
+    subject.stores.current.requestFlush();
+    subject.volume.close();
+    Files.move(listSegments("data-1/log").getLast().getParent(), otherDirectory.resolve("log"));
+
+    subject.reopen();
+
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::lastPosition)
+        .isEqualTo(ENTRIES.getLast().position());
   }
 
   @Test
