@@ -8,11 +8,10 @@ Its store and segments were intact, but `force-recover` failed with "no running 
 **Cause.** `IntactSuffix` looked for the log's end only from the end mark's segment on, so the data was recorded as not restorable.
 
 **Fix.** Opening still reports corruption, and the data is set aside. `IntactSuffix` now takes the end from the last intact batch, and `force-recover` compares that end with the other logs.
-Three related cases are restored too: a truncated newest segment, a store whose log has no intact batch, and a store whose last term is later than that of the remaining entries, which a lost segment had replaced.
+Three related cases are restored too: a truncated newest segment, a store whose log has no intact batch or no directory, and a store whose last term is later than that of the remaining entries, which a lost segment had replaced.
 
 **Cost.** Such a member no longer has a log of unknown length, so the command takes a log that is as long as the remainder without `--lost-member`, as it does after a lost tail.
 
-**What remains.** Nothing is restored if the whole `log` directory is missing, or if a running member found the loss: it records the end that it knew, which the remainder does not reach.
-`RecoverySourceTest.offersAFlushedStoreWhoseLogDirectoryIsMissing`, expected to fail, shows the first case. The second is from reading.
+**What remains.** By reading, nothing is restored if a running member found the loss: it records the end that it knew, which the remainder does not reach. No test shows that.
 
-**Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.
+**Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment`, `restoresAFlushedStoreWhoseLogDirectoryIsMissing` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -358,19 +357,15 @@ class RecoverySourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-newest-segment-blocks-restore.md",
-      withExceptions = AssertionError.class)
-  void offersAFlushedStoreWhoseLogDirectoryIsMissing(@TempDir Path otherDirectory)
+  void restoresAFlushedStoreWhoseLogDirectoryIsMissing(@TempDir Path otherDirectory)
       throws IOException {
     subject.stores.current.requestFlush();
     subject.volume.close();
     Files.move(listSegments("data-1/log").getLast().getParent(), otherDirectory.resolve("log"));
 
-    subject.reopen();
+    reopenAndRestoreLog();
 
-    assertThat(subject.volume.readCorruptLog())
-        .extracting(CorruptLog::lastPosition)
+    assertThat(subject.volume.getLogSummary().lastPosition())
         .isEqualTo(ENTRIES.getLast().position());
   }
 

@@ -99,7 +99,7 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
   /** Returns the newest segment with an intact batch, which may precede the log's end mark. */
   private SegmentContents readNewestSegment() throws IOException {
     if (!disk.isDirectory(directory)) {
-      throw describeGap();
+      return new SegmentContents(null, List.of());
     }
     for (SegmentId id : LogTail.listSegmentFiles(disk, directory).reversed()) {
       SegmentContents contents = readSegment(id);
