@@ -12,6 +12,7 @@ Three related cases are restored too: a truncated newest segment, a store whose 
 
 **Cost.** Such a member no longer has a log of unknown length, so the command takes a log that is as long as the remainder without `--lost-member`, as it does after a lost tail.
 
-**What remains.** By reading, nothing is restored if a running member found the loss: it records the end that it knew, which the remainder does not reach. No test shows that.
+**What remains.** Nothing is restored if a running member found the loss: it records the end that it knew, which the remainder does not reach.
+`RecoverySourceTest.restoresWhatRemainsOfALogWhoseLossARunningMemberFound`, expected to fail, shows it. No fix was tried.
 
 **Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment`, `restoresAFlushedStoreWhoseLogDirectoryIsMissing` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -367,6 +368,19 @@ class RecoverySourceTest {
 
     assertThat(subject.volume.getLogSummary().lastPosition())
         .isEqualTo(ENTRIES.getLast().position());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-newest-segment-blocks-restore.md",
+      withExceptions = AssertionError.class)
+  void restoresWhatRemainsOfALogWhoseLossARunningMemberFound() throws IOException {
+    Files.delete(listSegments("data-1/log").getLast());
+    subject.volume.setCorruptDataAside(true);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.volume.getLogSummary().lastIndex()).isEqualTo(new LogIndex(23));
   }
 
   @Test
