@@ -148,9 +148,24 @@ class ResourceLimitsTest extends FrontendTestBase {
       value = "A request that keeps arriving holds its memory until the stall timeout",
       withExceptions = AssertionError.class)
   void servesALargeRequestWhileASlowRequestExceedsTheBudget() throws Exception {
+    startLeaderWithBudget(1 << 20);
+
+    assertLargeRequestIsServedBesideSlowRequest();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A request that keeps arriving holds its memory for 10 s by default",
+      withExceptions = AssertionError.class)
+  void servesALargeRequestBesideASlowRequestWithTheDefaultStallTimeout() throws Exception {
     Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
     startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 1), false);
     server.replica.startServing();
+
+    assertLargeRequestIsServedBesideSlowRequest();
+  }
+
+  private void assertLargeRequestIsServedBesideSlowRequest() throws Exception {
     RespSocket slow = server.connect();
     slow.sendRaw(INCOMPLETE_SET);
     await().atMost(MINUTE).until(() -> getReservedBytes(client) > 1 << 20);

@@ -143,22 +143,46 @@ class VerifyFilesTest {
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
   }
 
+  /**
+   * A pass fails on {@code CURRENT} before it creates a checkpoint directory, but after it has
+   * repaired the identity. So this test counts passes by their repairs.
+   */
+  @Test
+  void reportsADamagedCurrentFileWithinThePassLimit() throws Exception {
+    cacheAllRecords(0, "1s");
+    Path identityCopy = cluster.getVolume(leader).resolve("identity-a");
+    Path intactCopy = identityCopy.resolveSibling("identity-b");
+
+    damageFirstFile(leader, "store", "CURRENT");
+
+    for (int passCount = 0; passCount <= MAX_PASS_COUNT && !isCorruptionReported(); passCount++) {
+      invertByte(identityCopy);
+      await()
+          .atMost(InProcessCluster.TIMEOUT)
+          .until(() -> isCorruptionReported() || Files.mismatch(identityCopy, intactCopy) < 0);
+    }
+    assertThat(isCorruptionReported()).isTrue();
+  }
+
+  private boolean isCorruptionReported() {
+    return cluster.getRun(leader).logLines().stream()
+        .anyMatch(line -> line.contains("event=" + LifecycleEvent.VOLUME_CORRUPT));
+  }
+
   private long countPassesUntilCorruption(WatchService watcher) {
     AtomicLong passCount = new AtomicLong();
     await()
         .atMost(InProcessCluster.TIMEOUT)
         .until(() -> {
           long newPassCount = countNewPasses(watcher);
-          boolean isReported =
-              cluster.getRun(leader).logLines().stream()
-                  .anyMatch(line -> line.contains("event=" + LifecycleEvent.VOLUME_CORRUPT));
+          boolean isReported = isCorruptionReported();
           passCount.addAndGet(isReported ? 0 : newPassCount);
           return isReported;
         });
     return passCount.get();
   }
 
-  /** Each pass of the scrubber creates one checkpoint directory. */
+  /** Each pass of the scrubber creates one checkpoint directory, unless CURRENT is damaged. */
   private static long countNewPasses(WatchService watcher) {
     WatchKey key = watcher.poll();
     if (key == null) {
