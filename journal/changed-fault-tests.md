@@ -124,6 +124,22 @@ Its first limit of 3 s is not restored, since the scrubber took up to 3.7 s on a
 where 3 s had room for 3. With a scrubber that ignored its first three finds, two of the three cases failed. `VolumeScrubberTest` limits the time between passes;
 only the timeout of 60 s limits the duration of a pass. This paragraph is by the change's author.
 
+## From 9247bcfb to d661df5f
+
+A second reader who wrote none of these changes read every edit to an existing test or checker. The reader wrote the two corrections.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `ResourceLimitsTest.servesALargeRequestWhileASlowRequestExceedsTheBudget` | The server's stall timeout fell from 60 s to the default of 10 s, and its connection limit from 1,000 to 10. | Looser: the server then checks connections each second instead of every 6 s, within the test's limit of 2 s. The former setup is restored, and the new one is a second expected failure. |
+| `VerifyFilesTest.findsDamageWithoutVerify` | It limits the number of passes. | Stricter, except for `CURRENT`. A pass fails on that file before it creates the directory that the test counts. With a scrubber that ignored three finds, the counts were 4 for the table, 0 for `CURRENT` and 3 for the log. The new `reportsADamagedCurrentFileWithinThePassLimit` counts repairs of the identity instead, and fails with that scrubber. |
+| `HungDonorTest`, `ForcedRecoveryScenarios` | Extracted methods and a new case | As strict: the same seed, steps and assertions. `requireRefusal` runs for 10 s, so the new wait of 3 s for a witness cannot satisfy it alone. |
+| `SlotsHaveOneOwner` | A new violation, which no test causes | Stricter: the expected rows are unchanged. |
+| `ConnectionHistory`, `Operator` | Further conditions for accepting a close and for emptying a volume | Stricter: each new condition implies the former one. |
+| `RepeatedForcedRecoveryTest`, `SlotOperationsTest`, `MovedSlotsRestoreTest`, `RejoinClientTest`, `ExpiredRangeTest`, `ForwardingTest`, `LibraryRoutingTest`, `ServerProcessTest` | Only new cases | As strict |
+
+The pass limit held in 28 of 28 runs on 3 cores of a saturated machine, and no count exceeded 1. Slow polls can only lower the count.
+A correct scrubber repeats a pass if the disk is full or the group loses its leader during it, so several such events in a row could fail the test.
+
 ## Arguments
 
 | Argument | Verdict | Not considered there |

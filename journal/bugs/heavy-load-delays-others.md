@@ -40,7 +40,7 @@
 
 The first ends the delay, but a client on a slow link then cannot use the overdraft while others want it. The second leaves delays of up to 10 s. Spilling the request to disk was not tried.
 
-**Tests.** `ResourceLimitsTest.refusesAPausedRequestForWhoseMemoryAnotherWaits`. `servesALargeRequestWhileASlowRequestExceedsTheBudget` is expected to fail.
+**Tests.** `ResourceLimitsTest.refusesAPausedRequestForWhoseMemoryAnotherWaits`. `servesALargeRequestWhileASlowRequestExceedsTheBudget` and its variant with the default stall timeout are expected to fail.
 
 ## A range over expired keys
 
