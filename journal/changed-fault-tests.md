@@ -124,9 +124,9 @@ Its first limit of 3 s is not restored, since the scrubber took up to 3.7 s on a
 where 3 s had room for 3. With a scrubber that ignored its first three finds, two of the three cases failed. `VolumeScrubberTest` limits the time between passes;
 only the timeout of 60 s limits the duration of a pass. This paragraph is by the change's author.
 
-## From 9247bcfb to d661df5f
+## From 9247bcfb to d24bf047
 
-A second reader who wrote none of these changes read every edit to an existing test or checker. The reader wrote the two corrections.
+A second reader who wrote none of these changes read every edit to an existing test or checker. The reader wrote the three corrections.
 
 | Test | What changed | Verdict |
 | --- | --- | --- |
@@ -136,6 +136,8 @@ A second reader who wrote none of these changes read every edit to an existing t
 | `SlotsHaveOneOwner` | A new violation, which no test causes | Stricter: the expected rows are unchanged. |
 | `ConnectionHistory`, `Operator` | Further conditions for accepting a close and for emptying a volume | Stricter: each new condition implies the former one. |
 | `RepeatedForcedRecoveryTest`, `SlotOperationsTest`, `MovedSlotsRestoreTest`, `RejoinClientTest`, `ExpiredRangeTest`, `ForwardingTest`, `LibraryRoutingTest`, `ServerProcessTest` | Only new cases | As strict |
+| `RecoverySourceTest.restoresAFlushedStoreWhoseLogDirectoryIsMissing` | A former expected failure asserts the restored position instead of the offered one. | It had lost the assertion that failed, and now has both. |
+| `ForcedRecoveryTest` of `admin`, `DonatedRecoverySourceTest` | New fields, cases and assertions | As strict |
 
 The pass limit held in 28 of 28 runs on 3 cores of a saturated machine, and no count exceeded 1. Slow polls can only lower the count.
 A correct scrubber repeats a pass if the disk is full or the group loses its leader during it, so several such events in a row could fail the test.

@@ -364,6 +364,11 @@ class RecoverySourceTest {
     subject.volume.close();
     Files.move(listSegments("data-1/log").getLast().getParent(), otherDirectory.resolve("log"));
 
+    subject.reopen();
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::lastPosition)
+        .isEqualTo(ENTRIES.getLast().position());
+
     reopenAndRestoreLog();
 
     assertThat(subject.volume.getLogSummary().lastPosition())
