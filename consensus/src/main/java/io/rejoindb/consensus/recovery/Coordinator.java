@@ -94,7 +94,8 @@ public final class Coordinator {
     if (!log.hasStore()) {
       return RequestResult.reject(
           state.getName()
-              + " has deleted its store to make room for a snapshot; start it on an empty volume");
+              + " has no open store; restart it on its volume, which keeps the store after a read"
+              + " error. Only if this refusal then persists, start it on an empty volume");
     }
     if (log.findLatestMembership() == null) {
       return forcedRecovery.copyOnlyLog(peers.listRecentReports());
