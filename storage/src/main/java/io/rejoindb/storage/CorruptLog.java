@@ -105,6 +105,26 @@ public record CorruptLog(
     withUnrestorableLog(log.dataNumber).writeRecord(disk);
   }
 
+  /**
+   * Durably marks as unrestorable each log that the volume's own, which ends at {@code last}, has
+   * reached, and returns the updated record. After another corruption {@code last} may be unknown,
+   * and the restore of an obsolete log would then hide the later one.
+   */
+  CorruptLog markObsoleteLogs(Disk disk, DurableState state, LogPosition last) throws IOException {
+    CorruptLog updated = this;
+    for (CorruptLog log = this; log != null; log = log.previous) {
+      if (log.restorableHistory != null
+          && log.isLaterThan(state, LogPosition.ZERO)
+          && !log.endsAfter(last)) {
+        updated = updated.withUnrestorableLog(log.dataNumber);
+      }
+    }
+    if (!updated.equals(this)) {
+      updated.writeRecord(disk);
+    }
+    return updated;
+  }
+
   private CorruptLog withUnrestorableLog(long unrestorableNumber) {
     return new CorruptLog(
         dataNumber,

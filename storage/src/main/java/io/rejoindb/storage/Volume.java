@@ -74,6 +74,9 @@ public final class Volume implements ImageProvider, Closeable {
   /** Whether {@link #RECOVERY_PIN} keeps the whole log until the store is replaced. */
   private volatile boolean hasCorruptStore;
 
+  /** The record for {@link #markObsoleteLogs}, cached so that an append reads no file. */
+  private volatile @Nullable CorruptLog corruptLog;
+
   private boolean closed;
 
   private Volume(
@@ -136,6 +139,8 @@ public final class Volume implements ImageProvider, Closeable {
         new Volume(disk, root, stores, options, random.nextLong(), executor, opensStore);
     try {
       volume.saveState(volume.getState().withNewGeneration(GenerationId.draw(random)));
+      volume.corruptLog = CorruptLog.readRecord(disk, root.getIdentity(), LogPosition.ZERO);
+      volume.markObsoleteLogs();
     } catch (IOException failure) {
       try (volume) {
         throw failure;
@@ -172,6 +177,15 @@ public final class Volume implements ImageProvider, Closeable {
   public void appendEntries(List<LogEntry> entries) throws IOException {
     root.raiseFormat(stores.readFormat(entries));
     data.log().append(entries);
+    markObsoleteLogs();
+  }
+
+  private void markObsoleteLogs() throws IOException {
+    CorruptLog recorded = corruptLog;
+    if (recorded != null) {
+      corruptLog =
+          recorded.markObsoleteLogs(disk, getState(), data.log().getRange().getLastPosition());
+    }
   }
 
   /**
@@ -542,6 +556,7 @@ public final class Volume implements ImageProvider, Closeable {
         throw new CorruptDataException(
             "the installed image is " + data.summary() + ", but " + expected + " was staged");
       }
+      markObsoleteLogs();
     }
   }
 

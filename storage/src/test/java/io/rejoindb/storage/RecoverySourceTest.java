@@ -457,6 +457,37 @@ class RecoverySourceTest {
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "snapshot", "crash before the record's update"})
+  void doesNotRestoreAnObsoleteLogAfterACompleteRebuild(
+      String scenario, @TempDir Path sourceDirectory) throws IOException {
+    reopenWithoutStore();
+    subject.joinHistory();
+    Path recordFile = directory.resolve("corrupt-log");
+    byte[] originalRecord = Files.readAllBytes(recordFile);
+    int dataNumber = 2;
+    if (scenario.equals("snapshot")) {
+      installSnapshot(sourceDirectory, ENTRIES);
+      dataNumber++;
+    } else {
+      subject.volume.appendEntries(ENTRIES);
+    }
+    if (scenario.startsWith("crash")) {
+      Files.write(recordFile, originalRecord);
+      subject.reopen();
+    }
+    subject.volume.close();
+    subject.disk.deleteRecursively("data-" + dataNumber + "/log");
+    subject.disk.deleteRecursively("data-" + dataNumber + "/store");
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.volume.getState().history()).isNull();
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::dataNumber, CorruptLog::lastPosition)
+        .containsExactly((long) dataNumber, null);
+  }
+
   @Test
   void restoresTheSecondLogAndReportsTheFirstIfThatIsUnrestorable() throws IOException {
     reopenWithoutStore();
