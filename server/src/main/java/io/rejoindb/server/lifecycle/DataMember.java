@@ -360,6 +360,13 @@ final class DataMember implements Member {
     }
 
     @Override
+    public boolean isFetchingLaterImage() {
+      TransferProgress progress = storage.getTransferProgress();
+      return progress != null
+          && progress.appliedPosition().isAfter(volume.getLogSummary().lastPosition());
+    }
+
+    @Override
     public void setDataAside() throws IOException {
       closed = true;
       storage.setDataAsideAndClose();

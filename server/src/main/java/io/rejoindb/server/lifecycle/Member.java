@@ -28,6 +28,11 @@ interface Member extends MetricSources {
     default boolean hasStore() {
       return false;
     }
+
+    /** Returns whether an image is in transfer that has committed entries after the log's end. */
+    default boolean isFetchingLaterImage() {
+      return false;
+    }
   }
 
   /**

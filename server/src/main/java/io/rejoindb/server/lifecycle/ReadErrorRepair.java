@@ -6,17 +6,17 @@ import java.time.Duration;
 /**
  * Decides what follows a read error, which may be transient and so gives up no data. After the
  * first one the volume is opened again. After the second it is opened without its store, so that a
- * snapshot replaces the store and the log. Nothing of this is durable: if the group has no leader,
- * the process exits, and the next one uses all data again. Confined to the main thread.
+ * snapshot replaces the store and the log. Nothing of this is durable: if the repair stalls, the
+ * process exits, and the next one uses all data again. Confined to the main thread.
  */
 final class ReadErrorRepair {
-  /** A member without a store cannot lead, and its log may keep the others from leading. */
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+  /** A member without a store may keep the others from leading or committing. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int PERSISTENT_ERROR_COUNT = 2;
 
   private int errorCount;
-  private long leaderDeadlineNanos;
+  private long deadlineNanos;
 
   boolean shouldOpenStore() {
     return errorCount < PERSISTENT_ERROR_COUNT;
@@ -30,25 +30,30 @@ final class ReadErrorRepair {
     errorCount++;
   }
 
-  void restartLeaderTimeout() {
-    leaderDeadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+  void restartTimeout(long nowNanos) {
+    deadlineNanos = nowNanos + PROGRESS_TIMEOUT.toNanos();
   }
 
   /**
-   * Ends a repair once {@code hasStore}, or throws if it has been without a leader for too long.
+   * Ends a repair once {@code volume} has a store. Throws if {@code isDiskFull}, since the unopened
+   * store keeps its space, or if no later image has been in transfer for too long.
    */
-  void checkProgress(boolean hasStore, boolean hasLeader) throws IOException {
+  void checkProgress(Member.OpenVolume volume, boolean isDiskFull, boolean hasLeader, long nowNanos)
+      throws IOException {
     if (shouldOpenStore()) {
       return;
     }
-    if (hasStore) {
+    if (volume.hasStore()) {
       errorCount = 0;
-    } else if (hasLeader) {
-      restartLeaderTimeout();
-    } else if (System.nanoTime() - leaderDeadlineNanos > 0) {
+    } else if (isDiskFull) {
       throw new IOException(
-          "the volume has unreadable data, and its group had no leader to replace it for %d s"
-              .formatted(LEADER_TIMEOUT.toSeconds()));
+          "the volume has unreadable data, and no free space for a snapshot to replace it");
+    } else if (hasLeader && volume.isFetchingLaterImage()) {
+      restartTimeout(nowNanos);
+    } else if (nowNanos - deadlineNanos > 0) {
+      throw new IOException(
+          "the volume has unreadable data, and its group had no leader or no later snapshot for %d s"
+              .formatted(PROGRESS_TIMEOUT.toSeconds()));
     }
   }
 }

@@ -177,10 +177,11 @@ final class Supervisor {
       boolean hasLeader;
       try {
         node.setState(Phase.RUNNING, "");
-        readErrorRepair.restartLeaderTimeout();
+        readErrorRepair.restartTimeout(System.nanoTime());
         while ((signal = pollSignal()) == null) {
           disk.checkAttached();
-          readErrorRepair.checkProgress(volume.hasStore(), hasLeader());
+          readErrorRepair.checkProgress(
+              volume, node.getState().phase() == Phase.DISK_FULL, hasLeader(), System.nanoTime());
         }
         // Stopping the cores clears their views.
         hasLeader = hasLeader();

@@ -146,7 +146,7 @@ final class ImageDownloader implements AutoCloseable {
 
     /** A failure of the peer, the connection or for lack of space ends only this fetch. */
     FetchResult run() throws IOException {
-      progress = new TransferProgress(source.name(), 0, 0);
+      progress = new TransferProgress(source.name(), 0, 0, LogPosition.ZERO);
       try {
         return stageWithRetries();
       } catch (DiskFullException _) {
@@ -228,7 +228,8 @@ final class ImageDownloader implements AutoCloseable {
 
     /** Waiting for the source is worthwhile for about as long as a new transfer would take. */
     private void recordProgress(long completedBytes, long totalBytes) {
-      progress = new TransferProgress(source.name(), completedBytes, totalBytes);
+      LogPosition appliedPosition = requireNonNull(lastImage).getManifest().log().base();
+      progress = new TransferProgress(source.name(), completedBytes, totalBytes, appliedPosition);
       if (completedBytes > maxCompletedBytes) {
         maxCompletedBytes = completedBytes;
         long nowNanos = System.nanoTime();
