@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,10 +146,11 @@ final class ChangesCommand implements Callable<Integer> {
         saveCursor(output);
         saveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
       }
-      Set<Integer> previousGroups = feed.getCursorGroups();
+      ChangeFeed polledFeed = feed; // pollFeed may replace it.
+      long previousEndedCount = polledFeed.getEndedStreamCount();
       List<FeedTransaction> transactions = pollFeed(config);
       output.writeChanges(transactions, feed.getCursor());
-      if (!feed.getCursorGroups().containsAll(previousGroups)) {
+      if (polledFeed.getEndedStreamCount() > previousEndedCount) {
         // The removal of the emptied group invalidates every earlier cursor.
         output.forceCheckpoint();
         saveCursor(output);

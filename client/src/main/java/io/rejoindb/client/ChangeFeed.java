@@ -44,6 +44,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   private final BlockingQueue<Fetch> finishedFetches = new LinkedBlockingQueue<>();
   private final List<Fetch> blockedFetches = new ArrayList<>();
+  private long endedStreamCount;
   private boolean isClosed;
 
   /** Where a new feed begins. */
@@ -112,6 +113,14 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   /**
+   * Returns how often the polls have passed the last move of an emptied group. The removal of that
+   * group invalidates the cursors from before the increase, even those that do not name it yet.
+   */
+  public long getEndedStreamCount() {
+    return endedStreamCount;
+  }
+
+  /**
    * Returns whether the polls have returned all existing records, and all changes that each group's
    * leader had committed at {@code nanoTime}, which is from {@link System#nanoTime}.
    */
@@ -166,6 +175,9 @@ public final class ChangeFeed implements AutoCloseable {
       return List.of();
     }
     position.advancePast(source, batch);
+    if (batch.state() == ChangeBatch.State.ENDED) {
+      endedStreamCount++;
+    }
     finishedFetches.addAll(blockedFetches);
     blockedFetches.clear();
     Source next = new Source(batch.group(), batch.cursor());

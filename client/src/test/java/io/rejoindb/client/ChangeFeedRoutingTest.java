@@ -7,8 +7,11 @@ import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.ChangeBatch;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
 import io.rejoindb.resp.feed.CommittedTransaction;
+import io.rejoindb.resp.feed.SlotRanges;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +59,36 @@ class ChangeFeedRoutingTest {
 
       assertThat(feed.poll(TIMEOUT)).map(FeedTransaction::index).containsExactly(2L);
     }
+  }
+
+  @Test
+  void feedCountsTheEndOfAStreamThatEntersAndLeavesTheCursorInOnePoll() throws Exception {
+    try (FakeServer target = new FakeServer()) {
+      BitSet slots = SlotRanges.parseSlots("0-16383");
+      owner.script.addAll(
+          List.of(
+              encodeLastBatch(0, new Change.Release(slots, 1, true, 1, "target")),
+              Reply.error("OTHERGROUP 1 0 0 " + target.getAddress()),
+              encodeBatch(0, 5, 5)));
+      target.script.add(
+          encodeLastBatch(
+              1, new Change.Acquire(slots, 1), new Change.Release(slots, 2, true, 0, "owner")));
+      ChangeFeed feed = resumeFeed(0);
+
+      assertThat(feed.poll(TIMEOUT)).hasSize(1);
+
+      assertThat(feed.getCursorGroups()).containsExactly(0);
+      assertThat(feed.getEndedStreamCount()).isEqualTo(2);
+    }
+  }
+
+  private static Reply encodeLastBatch(int group, Change... changes) {
+    List<CommittedTransaction> transactions =
+        Stream.of(changes)
+            .map(change -> new CommittedTransaction(1, 0, false, List.of(change)))
+            .toList();
+    return ChangeBatchCodec.encodeBatch(
+        new ChangeBatch("end", group, group + ".0", ChangeBatch.State.ENDED, transactions));
   }
 
   private ChangeFeed resumeFeed(int group) {
