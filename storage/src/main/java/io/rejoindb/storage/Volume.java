@@ -14,6 +14,7 @@ import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.storage.disk.ReadErrors;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRoot;
@@ -352,8 +353,8 @@ public final class Volume implements ImageProvider, Closeable {
 
   /**
    * Verifies that an empty member can copy all entries from this volume. It drops corrupt segments
-   * that an intact store has flushed, and keeps a whole log in place of a corrupt store. It may run
-   * on any thread, and {@link #runMaintenance} then reports the log's base.
+   * that an intact store has flushed, and keeps a whole log in place of a corrupt or unreadable
+   * store. It may run on any thread, and {@link #runMaintenance} then reports the log's base.
    *
    * @param requiresStore whether a corrupt store fails it even beside a whole log
    */
@@ -365,9 +366,10 @@ public final class Volume implements ImageProvider, Closeable {
     retention.pin(RECOVERY_PIN, LogIndex.ZERO);
     try {
       var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
-    } catch (CorruptDataException corrupt) {
+    } catch (IOException failure) {
+      ReadErrors.throwUnlessDamage(failure);
       if (requiresStore || log.getRange().base().index().isAfter(LogIndex.ZERO)) {
-        throw corrupt;
+        throw failure;
       }
       isStoreIntact = false;
       hasCorruptStore = true;
