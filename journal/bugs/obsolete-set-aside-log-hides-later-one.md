@@ -8,3 +8,5 @@
   A log that is still restorable is thus later than the data that replaced it. Refusing for every log of unknown length would also have blocked the restore after an interrupted rebuild.
 - **Cost:** one write of `corrupt-log` per rebuild. If a full disk refuses it, only the next start repeats it.
 - **Test:** `RecoverySourceTest.doesNotRestoreAnObsoleteLogAfterACompleteRebuild`.
+
+**Not reproduced.** By reading, if the first set-aside log has an unknown end and a shorter second one is restorable, the restore drops the first's record, and the command does not refuse.

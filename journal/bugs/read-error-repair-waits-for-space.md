@@ -16,3 +16,5 @@
 **Cost.** With a persistent error and no space for a snapshot, the member exits repeatedly until it gets space or an empty volume. Errors on a majority can still stop writes for the 10 s and a restart.
 
 **Test.** `ReadErrorRepairTest`.
+
+**Related advice.** During such a repair, `force-recover` told the operator to start the last intact copy on an empty volume. It now advises a restart on the same volume first. No test checks that text.
