@@ -119,6 +119,7 @@ public final class FakeProcess {
         false,
         List.of(),
         addedMembers,
+        false,
         false);
   }
 

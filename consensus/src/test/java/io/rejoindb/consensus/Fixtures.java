@@ -89,6 +89,7 @@ public final class Fixtures {
         true,
         List.of(),
         List.of(),
+        false,
         false);
   }
 

@@ -78,6 +78,7 @@ public final class StateCodec {
       out.writeList(report.awaitedMembers(), ValueCodec::writeName);
       out.writeList(report.addedMembers(), ValueCodec::writeName);
       out.writeBoolean(report.addressUnconfirmed());
+      out.writeBoolean(report.witnessWaitExpired());
     }
   }
 
@@ -101,6 +102,7 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
         in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
+        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
   }
 

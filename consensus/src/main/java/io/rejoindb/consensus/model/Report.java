@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param addedMembers the data members that its address file lists; empty before peer protocol 3
  * @param addressUnconfirmed whether it is not {@link Reachability#REACHABLE}; never before peer
  *     protocol 3
+ * @param witnessWaitExpired whether it has waited the witness delay for a silent witness since it
+ *     last had a leader; never before peer protocol 3
  */
 public record Report(
     MemberKind kind,
@@ -43,7 +45,8 @@ public record Report(
     boolean trustsWitness,
     List<MemberName> awaitedMembers,
     List<MemberName> addedMembers,
-    boolean addressUnconfirmed) {
+    boolean addressUnconfirmed,
+    boolean witnessWaitExpired) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

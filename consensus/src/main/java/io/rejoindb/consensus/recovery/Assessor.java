@@ -37,11 +37,11 @@ public final class Assessor {
   private final AdmissionState admissionState;
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
+  private final WitnessWait witnessWait;
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
   private final Timer refetchTimer;
   private List<MemberName> awaitedNeighbors = List.of();
   private @Nullable Timer stalledLogTimer;
-  private @Nullable Timer missingWitnessTimer;
 
   public Assessor(
       ReplicaState state,
@@ -64,12 +64,13 @@ public final class Assessor {
     this.admissionState = admissionState;
     this.imageFetcher = imageFetcher;
     this.precedence = new Precedence(state, timers);
+    this.witnessWait = new WitnessWait(state, timers);
   }
 
   void onLeaderHeard() {
     precedence.reset();
     stalledLogTimer = null;
-    missingWitnessTimer = null;
+    witnessWait.reset();
   }
 
   /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
@@ -102,6 +103,7 @@ public final class Assessor {
    * zombies.
    */
   @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
+    witnessWait.updateTimer(evidence);
     RecoveryObstacle obstacle = precedence.findCompetitor(evidence);
     if (obstacle == null) {
       obstacle =
@@ -168,32 +170,7 @@ public final class Assessor {
               + " deleted its store for a snapshot with later committed entries, but the best log ends at "
               + log.getLastPosition());
     }
-    return obstacle != null ? obstacle : findMissingWitnessObstacle(evidence);
-  }
-
-  /**
-   * Gives a witness the witness delay to report its position, since matching volumes may be older
-   * copies. The wait is bounded, because intact volumes must recover without the witness.
-   */
-  private @Nullable RecoveryObstacle findMissingWitnessObstacle(Evidence evidence) {
-    List<MemberName> missing =
-        evidence.listSilentWitnesses().stream()
-            .filter(name -> evidence.findBestLog(other -> other.name().equals(name)).isEmpty())
-            .toList();
-    if (missing.isEmpty()) {
-      return null;
-    }
-    if (missingWitnessTimer == null) {
-      missingWitnessTimer = timers.startTimer(timing.witnessDelay());
-    }
-    return missingWitnessTimer.isRunning()
-        ? new RecoveryObstacle(
-            RecoveryObstacle.Kind.IN_PROGRESS,
-            missing,
-            "waiting up to timing.witness_delay for "
-                + missing
-                + ", which may hold a later position")
-        : null;
+    return obstacle != null ? obstacle : witnessWait.findObstacle(evidence);
   }
 
   /**

@@ -119,7 +119,8 @@ public final class Announcer {
         timing.trustsWitness(),
         state.getAwaitedMembers(),
         addedMembers.listNames(),
-        state.getReachability() != Reachability.REACHABLE);
+        state.getReachability() != Reachability.REACHABLE,
+        state.isWitnessWaitExpired());
   }
 
   /**

@@ -47,6 +47,7 @@ public final class ReplicaState {
   private TermRole role = TermRole.FOLLOWER;
   private boolean leaving;
   private boolean storageStalled;
+  private boolean witnessWaitExpired;
   private List<MemberName> awaitedMembers = List.of();
   private Reachability reachability = Reachability.REACHABLE;
 
@@ -227,6 +228,14 @@ public final class ReplicaState {
 
   public void setAwaitedMembers(List<MemberName> names) {
     awaitedMembers = names;
+  }
+
+  public boolean isWitnessWaitExpired() {
+    return witnessWaitExpired;
+  }
+
+  public void setWitnessWaitExpired(boolean expired) {
+    witnessWaitExpired = expired;
   }
 
   public Reachability getReachability() {

@@ -218,6 +218,7 @@ class RecoveryConditionsTest {
             trustsWitness,
             List.of(),
             List.of(),
+            false,
             false));
   }
 

@@ -223,6 +223,7 @@ final class GossipCluster implements AutoCloseable {
               false,
               List.of(),
               List.of(),
+              false,
               false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(

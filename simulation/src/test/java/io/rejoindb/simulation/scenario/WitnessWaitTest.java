@@ -1,0 +1,65 @@
+package io.rejoindb.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** When the bounded wait for a silent witness starts and ends. */
+class WitnessWaitTest {
+  private static final long WITNESS_DELAY = Scenario.SETTINGS.timing().witnessDelay();
+
+  private final Environment environment = Environment.create(0, Trace.Output.NONE);
+  private final Group group =
+      Group.create(environment, new Group.Shape(5, 1), Scenario.SETTINGS, Checkers.Scope.ALL);
+  private final Script script = new Script(group);
+
+  @BeforeEach
+  void createGroup() {
+    script.createGroup("A");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A, 80", "A, 30", "AB, 80"})
+  void restartsOfTheMemberWithTheBestLogDoNotExtendTheWait(String names, int uptimePercent) {
+    script.dropEntriesTo("BCDEW");
+    script.submitWrites();
+    script.settle();
+    script.cutPower("ABCDEW");
+    script.heal();
+    script.restart("ABCDE");
+    long uptime = WITNESS_DELAY * uptimePercent / 100;
+    long deadline = environment.loop().getTime() + WITNESS_DELAY * 3 / 2;
+
+    while (!environment
+        .loop()
+        .runUntil(() -> !group.cluster().listServingCores().isEmpty(), uptime)) {
+      assertThat(environment.loop().getTime()).isLessThan(deadline);
+      script.cutPower(names);
+      script.restart(names);
+    }
+
+    script.requireWrite();
+  }
+
+  @Test
+  void waitStartsOnlyWhenEveryDataMemberHasReported() {
+    var copies = script.copyVolumes("ABC");
+    WitnessScenarios.cutPowerAfterWriteWithoutDAndE(script);
+    group.checkers().faultBound().tolerateExcess();
+    script.startOn(copies);
+    environment.loop().runFor(2 * WITNESS_DELAY);
+    script.restart("DE");
+    environment.loop().runFor(WITNESS_DELAY / 2);
+
+    script.restart("W");
+
+    script.requireRefusal();
+  }
+}
