@@ -84,6 +84,23 @@ class ChangeOutputTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A cursor is delivered only after a further read, and a slot move prints no line",
+      withExceptions = AssertionError.class)
+  void cursorPassesASlotMoveWhileThePipeIsIdle(@TempDir Path directory) throws Exception {
+    Path path = createPipe(directory);
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      output.writeChanges(DELETION, "before move");
+      pipe.readLine();
+
+      output.writeChanges(List.of(), "after move");
+
+      assertThat(output.takeDeliveredCursor()).startsWith("after move");
+    }
+  }
+
+  @Test
   void changesAndTheirCursorFollowAPartialLineOnLinesOfTheirOwn(@TempDir Path directory)
       throws IOException {
     Path path = Files.writeString(directory.resolve("changes"), "{\"kind");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
@@ -72,6 +73,32 @@ class UnwitnessedWriteTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The timers expire while the witness blocks the recovery",
+      withExceptions = AssertionError.class)
+  void refusesAfterARestartOfAWitnessThatStartedLast() {
+    restartDataMembersWithMatchingCopies();
+    environment.loop().runFor(Scenario.SETTINGS.timing().witnessDelay() / 2);
+    script.restart("W");
+    script.requireRefusal();
+
+    assertThatNoException().isThrownBy(this::restartWitnessWithinDelay);
+
+    assertRefusal();
+  }
+
+  @Test
+  void refusesAfterARestartOfAWitnessThatStartedWithTheDataMembers() {
+    restartDataMembersWithMatchingCopies();
+    script.restart("W");
+    script.requireRefusal();
+
+    assertThatNoException().isThrownBy(this::restartWitnessWithinDelay);
+
+    assertRefusal();
+  }
+
+  @Test
   void intactVolumesRecoverWhileTheWitnessIsDown() {
     WitnessScenarios.cutPowerAfterWriteWithoutDAndE(script);
 
@@ -124,6 +151,13 @@ class UnwitnessedWriteTest {
     group.checkers().faultBound().tolerateExcess();
     script.startOn(copies);
     script.restart("DE");
+  }
+
+  /** Unlike a power cut, a kill resets the connections, so peers drop the report at once. */
+  private void restartWitnessWithinDelay() {
+    script.listProcesses("W").getFirst().crash(ExitCause.KILLED);
+    environment.loop().runFor(Scenario.SETTINGS.timing().witnessDelay() * 2 / 3);
+    script.restart("W");
   }
 
   /** Throws an {@link AssertionError}, which no failed setup step does. */
