@@ -7,10 +7,12 @@ All members then started on earlier copies of their volumes, and the client read
 
 **Cause.** `RJ.WATERMARK` waited behind all queued calls of its connection.
 
-**Fix.** If that connection has a backlog, the refresh uses the read connection. On either, it goes ahead of the unsent calls. So does the `RJ.SESSION` of a promoted standby connection, which must precede it.
+**Fix.** If that connection has a backlog, the refresh uses another: one without a backlog, or else the read connection. On either, it goes ahead of the unsent calls. So does the `RJ.SESSION` of a promoted standby connection, which must precede it.
 
 **Cost.** A client that only writes, with 16 or more calls pending on a connection, opens a second connection to the leader and to the standby.
 
-**Limit.** The refresh still waits for the reads that have already been sent.
+**Second fix.** An independent test of the change showed the same during a burst of reads, because the first fix always chose the read connection.
 
-**Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites`.
+**What remains.** If every connection has a backlog, the refresh waits for the reads that have already been sent. No test shows that.
+
+**Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites` and `refreshesTheWatermarkDuringABacklogOfReads`.

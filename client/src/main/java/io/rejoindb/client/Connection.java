@@ -267,6 +267,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return priorityRequests.size() + unsent.size() + inFlight.size();
   }
 
+  boolean hasCalls() {
+    return unsent.stream().anyMatch(Call.class::isInstance)
+        || inFlight.stream().anyMatch(Call.class::isInstance);
+  }
+
   /** Returns whether many requests are pending, or the socket's buffer is full. */
   boolean hasBacklog() {
     return getPendingCount() >= MIN_BACKLOG_COUNT || (channel != null && !channel.isWritable());

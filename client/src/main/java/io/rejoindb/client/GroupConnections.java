@@ -85,6 +85,14 @@ final class GroupConnections {
     return leaderConnections.values().stream().findFirst();
   }
 
+  /** Returns a connection to {@code leader} without a backlog, or else the read connection. */
+  Connection selectRefreshConnection(ServerAddress leader) {
+    return leaderConnections.values().stream()
+        .filter(connection -> !connection.hasBacklog())
+        .findFirst()
+        .orElseGet(() -> getOrOpen(TrafficClass.READ, leader));
+  }
+
   void onLeaderChanged() {
     leaderConnections.clear();
   }
@@ -138,7 +146,9 @@ final class GroupConnections {
   private void onConnectionClosed(Connection connection, Throwable cause) {
     openConnections.remove(connection);
     standbyConnections.values().remove(connection);
-    if (leaderConnections.values().remove(connection)) {
+    // A leader at its connection limit refuses that of a refresh, and still serves the other.
+    if (leaderConnections.values().remove(connection)
+        && (leaderConnections.isEmpty() || connection.hasCalls())) {
       leaderFailureListener.accept(cause);
     }
   }

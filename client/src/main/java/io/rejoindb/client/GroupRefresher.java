@@ -69,18 +69,19 @@ final class GroupRefresher {
   }
 
   /**
-   * Refreshes at a confirmed leader, on the read connection if {@code preferredConnection} has a
+   * Refreshes at a confirmed leader, on another connection if {@code preferredConnection} has a
    * backlog. The refresh is due again if its connection closes.
    */
   void sendRequests(Connection preferredConnection) {
     Connection connection =
         preferredConnection.hasBacklog()
-            ? connections.getOrOpen(TrafficClass.READ, preferredConnection.address)
+            ? connections.selectRefreshConnection(preferredConnection.address)
             : preferredConnection;
     isStale = false;
-    connection.sendWithPriority(
-        Request.createInternal(
-            ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark, this::markStale));
+    requestWatermark(connection);
+    if (!connection.isEstablished() && preferredConnection.isEstablished()) {
+      requestWatermark(preferredConnection); // The leader may refuse the new connection.
+    }
     long nowNanos = System.nanoTime();
     if (nowNanos - nextStandbyRefreshNanos >= 0) {
       nextStandbyRefreshNanos =
@@ -89,6 +90,12 @@ final class GroupRefresher {
                   .nextLong(MIN_STANDBY_INTERVAL_NANOS, 3 * MIN_STANDBY_INTERVAL_NANOS);
       connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));
     }
+  }
+
+  private void requestWatermark(Connection connection) {
+    connection.sendWithPriority(
+        Request.createInternal(
+            ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark, this::markStale));
   }
 
   /** Any other reply keeps the connections: their member may be the leader by now. */

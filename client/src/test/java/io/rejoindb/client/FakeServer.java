@@ -51,6 +51,9 @@ final class FakeServer implements AutoCloseable {
   /** While set, data requests and probes get no reply. */
   volatile boolean isSilent;
 
+  /** While set, each new connection is closed at once. */
+  volatile boolean refusesConnections;
+
   private final ServerSocket listener;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
 
@@ -92,6 +95,10 @@ final class FakeServer implements AutoCloseable {
       while (true) {
         Socket socket = listener.accept();
         sockets.add(socket);
+        if (refusesConnections) {
+          socket.close();
+          continue;
+        }
         new Thread(() -> serveConnection(socket)).start();
       }
     } catch (IOException e) {

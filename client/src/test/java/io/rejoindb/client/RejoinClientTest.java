@@ -371,8 +371,7 @@ class RejoinClientTest {
   void refreshesTheWatermarkDuringABacklogOfWrites(int valueBytes) throws InterruptedException {
     Command<Boolean> write = Commands.set("key", new byte[valueBytes]);
     client.execute(WRITE);
-    // The handshake sends one, and the refresh after that write ends with the second.
-    waitUntil(() -> first.countCommands("RJ.STANDBY") >= 2);
+    waitForFirstRefresh();
     first.isSilent = true;
     first.script.add(Reply.OK);
     first.commitIndex = 9;
@@ -381,10 +380,58 @@ class RejoinClientTest {
       client.submit(write);
     }
 
+    assertWatermarkBeforeSilenceTimeout(9);
+  }
+
+  @Test
+  void refreshesTheWatermarkDuringABacklogOfReads() throws InterruptedException {
+    client.execute(WRITE);
+    submitStalledCalls(READ);
+    first.isSilent = false;
+    first.commitIndex = 9;
+
+    client.execute(WRITE);
+
+    assertWatermarkBeforeSilenceTimeout(9);
+  }
+
+  @Test
+  void keepsItsLeaderWhenTheConnectionOfARefreshIsRefused() throws InterruptedException {
+    client.execute(WRITE);
+    waitForFirstRefresh();
+    first.refusesConnections = true;
+    first.isSilent = true;
+    first.script.add(Reply.integer(1));
+    int acceptedCount = first.getAcceptedCount();
+
+    IntStream.range(0, 100).forEach(index -> submitWrite(client, () -> {}));
+
+    waitUntil(() -> first.getAcceptedCount() > acceptedCount);
+    Thread.sleep(SHORT_TIMEOUT.toMillis());
+    assertThat(first.standbySockets).isNotEmpty().noneMatch(Socket::isClosed);
+  }
+
+  /** Waits for the refresh after an earlier call, and then leaves 100 calls without a reply. */
+  private void submitStalledCalls(Command<Long> command) throws InterruptedException {
+    waitForFirstRefresh();
+    first.isSilent = true;
+    for (int count = 0; count < 100; count++) {
+      client.submit(command);
+    }
+    waitUntil(() -> first.dataRequests.size() > 100);
+  }
+
+  private void waitForFirstRefresh() throws InterruptedException {
+    // The handshake sends one, and the refresh after the first call ends with the second.
+    waitUntil(() -> first.countCommands("RJ.STANDBY") >= 2 && !client.getWatermarks().isEmpty());
+  }
+
+  private void assertWatermarkBeforeSilenceTimeout(long commitIndex) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + GroupConnections.SILENCE_TIMEOUT_NANOS * 4 / 5;
     waitUntil(() ->
-        client.getWatermarks().get(0).commitIndex() == 9 || System.nanoTime() - deadlineNanos > 0);
-    assertThat(client.getWatermarks().get(0).commitIndex()).isEqualTo(9);
+        client.getWatermarks().get(0).commitIndex() == commitIndex
+            || System.nanoTime() - deadlineNanos > 0);
+    assertThat(client.getWatermarks().get(0).commitIndex()).isEqualTo(commitIndex);
   }
 
   @Test
