@@ -120,7 +120,8 @@ public final class FakeProcess {
         List.of(),
         addedMembers,
         false,
-        false);
+        false,
+        null);
   }
 
   private static GenerationId createGenerationId() {

@@ -90,7 +90,8 @@ public final class Fixtures {
         List.of(),
         List.of(),
         false,
-        false);
+        false,
+        null);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

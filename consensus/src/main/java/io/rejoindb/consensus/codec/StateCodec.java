@@ -27,6 +27,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.model.WitnessPosition;
 import io.rejoindb.consensus.model.WitnessRecord;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +80,7 @@ public final class StateCodec {
       out.writeList(report.addedMembers(), ValueCodec::writeName);
       out.writeBoolean(report.addressUnconfirmed());
       out.writeBoolean(report.witnessWaitExpired());
+      out.writeNullable(report.witnessPosition(), StateCodec::writeWitnessPosition);
     }
   }
 
@@ -103,7 +105,18 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
         in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
         in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean());
+        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
+        in.hasFieldsOf(PeerProtocol.V3) ? in.readNullable(StateCodec::readWitnessPosition) : null);
+  }
+
+  private static void writeWitnessPosition(Encoder out, WitnessPosition reported) {
+    writeName(out, reported.witness());
+    ValueCodec.writeHistoryId(out, reported.historyId());
+    writePosition(out, reported.position());
+  }
+
+  private static WitnessPosition readWitnessPosition(Decoder in) {
+    return new WitnessPosition(readName(in), ValueCodec.readHistoryId(in), readPosition(in));
   }
 
   private static void writeOffer(Encoder out, VolumeOffer offer) {

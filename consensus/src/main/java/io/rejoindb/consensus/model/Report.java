@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     protocol 3
  * @param witnessWaitExpired whether it has waited the witness delay for a silent witness since it
  *     last had a leader; never before peer protocol 3
+ * @param witnessPosition the latest position after its own log that it has learned, directly or
+ *     from a peer, since it last had a leader; null before peer protocol 3
  */
 public record Report(
     MemberKind kind,
@@ -46,7 +48,8 @@ public record Report(
     List<MemberName> awaitedMembers,
     List<MemberName> addedMembers,
     boolean addressUnconfirmed,
-    boolean witnessWaitExpired) {
+    boolean witnessWaitExpired,
+    @Nullable WitnessPosition witnessPosition) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

@@ -71,6 +71,7 @@ public final class Assessor {
     precedence.reset();
     stalledLogTimer = null;
     witnessWait.reset();
+    state.setWitnessPosition(null);
   }
 
   /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
@@ -103,6 +104,8 @@ public final class Assessor {
    * zombies.
    */
   @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
+    // Every data member retains it, so it survives a restart of the witness and the coordinator.
+    evidence.findLaterWitnessPosition().ifPresent(state::setWitnessPosition);
     witnessWait.updateTimer(evidence);
     RecoveryObstacle obstacle = precedence.findCompetitor(evidence);
     if (obstacle == null) {

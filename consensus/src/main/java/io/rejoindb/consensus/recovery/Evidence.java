@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.model.WitnessPosition;
 import io.rejoindb.consensus.state.PeerTable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -271,6 +272,22 @@ final class Evidence {
         other.report().kind() == kind
             && !(kind == MemberKind.DATA && other.report().has(Report.Flag.STALLED))
             && other.report().lastPosition().isAfter(own.report().lastPosition()));
+  }
+
+  /**
+   * Returns the latest position of this history after the coordinator's log that a witness reports,
+   * or that a data member has retained from an earlier report.
+   */
+  Optional<WitnessPosition> findLaterWitnessPosition() {
+    return Stream.concat(
+            findLaterPosition(MemberKind.WITNESS).stream()
+                .map(other ->
+                    new WitnessPosition(other.name(), history.id(), other.report().lastPosition())),
+            all.stream().flatMap(other -> Stream.ofNullable(other.report().witnessPosition())))
+        .filter(reported ->
+            reported.historyId().equals(history.id())
+                && reported.position().isAfter(own.report().lastPosition()))
+        .max(Comparator.comparing(WitnessPosition::position));
   }
 
   /** Returns a data volume whose log is more up to date than the coordinator's. */

@@ -27,10 +27,7 @@ final class RecoveryConditions {
   static @Nullable RecoveryObstacle findObstacle(Evidence evidence, boolean mayUseWitness) {
     Membership membership = evidence.getMembership();
     List<MemberName> missing = evidence.listMissingMembers();
-    Optional<PeerTable.PeerReport> witnessAhead =
-        evidence
-            .findLaterPosition(MemberKind.WITNESS)
-            .or(() -> evidence.findLaterPosition(MemberKind.DATA));
+    Optional<RecoveryObstacle> witnessAhead = findPositionObstacle(evidence);
     if (!missing.isEmpty()
         && !(mayUseWitness
             && witnessAhead.isEmpty()
@@ -57,15 +54,7 @@ final class RecoveryConditions {
               + " are needed");
     }
     if (witnessAhead.isPresent()) {
-      PeerTable.PeerReport witness = witnessAhead.get();
-      return new RecoveryObstacle(
-          RecoveryObstacle.Kind.BEHIND_WATERMARK,
-          List.of(witness.name()),
-          witness.name()
-              + " holds position "
-              + witness.report().lastPosition()
-              + ", but the best log ends at "
-              + evidence.getOwn().report().lastPosition());
+      return witnessAhead.get();
     }
     if (!new RecoveryMembership(evidence).canReachQuorum()) {
       return new RecoveryObstacle(
@@ -76,6 +65,29 @@ final class RecoveryConditions {
               + Quorum.getSize(membership));
     }
     return null;
+  }
+
+  private static Optional<RecoveryObstacle> findPositionObstacle(Evidence evidence) {
+    return evidence
+        .findLaterWitnessPosition()
+        .map(later -> createPositionObstacle(evidence, later.witness(), later.position()))
+        .or(() ->
+            evidence
+                .findLaterPosition(MemberKind.DATA)
+                .map(other ->
+                    createPositionObstacle(evidence, other.name(), other.report().lastPosition())));
+  }
+
+  private static RecoveryObstacle createPositionObstacle(
+      Evidence evidence, MemberName reporter, LogPosition position) {
+    return new RecoveryObstacle(
+        RecoveryObstacle.Kind.BEHIND_WATERMARK,
+        List.of(reporter),
+        reporter
+            + " reported position "
+            + position
+            + ", but the best log ends at "
+            + evidence.getOwn().report().lastPosition());
   }
 
   /** Returns whether every process that a recovery under K would wait for has reported. */

@@ -120,7 +120,8 @@ public final class Announcer {
         state.getAwaitedMembers(),
         addedMembers.listNames(),
         state.getReachability() != Reachability.REACHABLE,
-        state.isWitnessWaitExpired());
+        state.isWitnessWaitExpired(),
+        state.getWitnessPosition());
   }
 
   /**

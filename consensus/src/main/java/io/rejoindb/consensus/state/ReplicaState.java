@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.model.WitnessPosition;
 import io.rejoindb.consensus.model.WitnessRecord;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class ReplicaState {
   private boolean leaving;
   private boolean storageStalled;
   private boolean witnessWaitExpired;
+  private @Nullable WitnessPosition witnessPosition;
   private List<MemberName> awaitedMembers = List.of();
   private Reachability reachability = Reachability.REACHABLE;
 
@@ -236,6 +238,14 @@ public final class ReplicaState {
 
   public void setWitnessWaitExpired(boolean expired) {
     witnessWaitExpired = expired;
+  }
+
+  public @Nullable WitnessPosition getWitnessPosition() {
+    return witnessPosition;
+  }
+
+  public void setWitnessPosition(@Nullable WitnessPosition position) {
+    witnessPosition = position;
   }
 
   public Reachability getReachability() {

@@ -219,7 +219,8 @@ class RecoveryConditionsTest {
             List.of(),
             List.of(),
             false,
-            false));
+            false,
+            null));
   }
 
   private static String abbreviateSeat(Seat seat) {

@@ -224,7 +224,8 @@ final class GossipCluster implements AutoCloseable {
               List.of(),
               List.of(),
               false,
-              false);
+              false,
+              null);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.invariant.Checkers;
@@ -10,6 +11,8 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -73,14 +76,8 @@ class UnwitnessedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The timers expire while the witness blocks the recovery",
-      withExceptions = AssertionError.class)
   void refusesAfterARestartOfAWitnessThatStartedLast() {
-    restartDataMembersWithMatchingCopies();
-    environment.loop().runFor(Scenario.SETTINGS.timing().witnessDelay() / 2);
-    script.restart("W");
-    script.requireRefusal();
+    blockRecoveryWithLateWitness();
 
     assertThatNoException().isThrownBy(this::restartWitnessWithinDelay);
 
@@ -96,6 +93,58 @@ class UnwitnessedWriteTest {
     assertThatNoException().isThrownBy(this::restartWitnessWithinDelay);
 
     assertRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ABCD", "BCDE", "ABC DE"})
+  void refusesWithoutTheWitnessWhileOneMemberRetainsItsPosition(String restartBatches) {
+    blockRecoveryWithLateWitness();
+    killMembers("W");
+
+    for (String names : restartBatches.split(" ", -1)) {
+      killMembers(names);
+      script.restart(names);
+
+      assertRefusal();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The data members retain the witness's position only in memory",
+      withExceptions = AssertionError.class)
+  void refusesWithoutTheWitnessAfterAllDataMembersRestartAtOnce() {
+    blockRecoveryWithLateWitness();
+
+    killMembers("ABCDEW");
+    script.restart("ABCDE");
+
+    assertRefusal();
+  }
+
+  @Test
+  void refusesAfterTheWitnessLosesItsVolumeUntilAForcedRecovery() {
+    blockRecoveryWithLateWitness();
+    killMembers("W");
+    script.startEmpty("W");
+    assertRefusal();
+    script.requireObstacle("A", RecoveryObstacle.Kind.BEHIND_WATERMARK);
+
+    group.operator().forceRecover();
+
+    script.requireWrite();
+    script.requireConvergence();
+  }
+
+  @Test
+  void recoversWithoutTheWitnessOnceAVolumeWithItsPositionReturns() {
+    var intactVolume = script.getVolumes("B");
+    blockRecoveryWithLateWitness();
+    killMembers("BW");
+
+    script.startOn(intactVolume);
+
+    script.requireWrite();
   }
 
   @Test
@@ -153,9 +202,21 @@ class UnwitnessedWriteTest {
     script.restart("DE");
   }
 
+  /** The timers of the data members start before the witness does, and expire while it runs. */
+  private void blockRecoveryWithLateWitness() {
+    restartDataMembersWithMatchingCopies();
+    environment.loop().runFor(Scenario.SETTINGS.timing().witnessDelay() / 2);
+    script.restart("W");
+    script.requireRefusal();
+  }
+
   /** Unlike a power cut, a kill resets the connections, so peers drop the report at once. */
+  private void killMembers(String names) {
+    script.listProcesses(names).forEach(process -> process.crash(ExitCause.KILLED));
+  }
+
   private void restartWitnessWithinDelay() {
-    script.listProcesses("W").getFirst().crash(ExitCause.KILLED);
+    killMembers("W");
     environment.loop().runFor(Scenario.SETTINGS.timing().witnessDelay() * 2 / 3);
     script.restart("W");
   }
