@@ -17,4 +17,4 @@ A member decides by the membership in its own log whether only the witness is mi
 
 **Cost.** One byte in each report of peer protocol 3. Members on an earlier protocol do not count towards the majority.
 
-**Test.** `WitnessWaitTest`.
+**Test.** `WitnessWaitTest`. Its `restartsOfADataMajorityDoNotExtendTheWait` is expected to fail, and shows the first limit.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the bounded wait for a silent witness starts and ends. */
 class WitnessWaitTest {
@@ -46,6 +47,14 @@ class WitnessWaitTest {
     }
 
     script.requireWrite();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The timers are in memory, and those of a minority do not end the wait",
+      withExceptions = AssertionError.class)
+  void restartsOfADataMajorityDoNotExtendTheWait() {
+    restartsOfTheMemberWithTheBestLogDoNotExtendTheWait("ABC", 80);
   }
 
   @Test
