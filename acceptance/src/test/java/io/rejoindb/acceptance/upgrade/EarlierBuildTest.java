@@ -21,10 +21,14 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
+import io.rejoindb.testbed.cluster.Volumes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class EarlierBuildTest {
   private static final GroupId GROUP = new GroupId(0);
   private static final Duration FLUSH_DELAY = Duration.ofSeconds(10);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
   @RegisterExtension final Clusters clusters = new Clusters();
   private final Path earlierLauncher = Path.of(System.getenv(RollingUpgradeTest.LAUNCHER_VARIABLE));
@@ -159,6 +164,45 @@ class EarlierBuildTest {
     }
 
     assertThat(runEarlierClient(cluster)).isTrue();
+  }
+
+  /** The witness has a write that no data volume has. Only the earlier build has the best log. */
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator on an earlier build does not wait for the witness",
+      withExceptions = AssertionError.class)
+  void mixedBuildsWaitForTheWitnessBeforeRecoveringFromCopies() throws Exception {
+    launcherLink = clusters.createDirectory().resolve("rejoindb");
+    selectLauncher(earlierLauncher);
+    Map<String, Object> settings = new HashMap<>(Clusters.STABLE_LEADER);
+    settings.put("timing.witness_delay", "10m");
+    ClusterLayout layout = new ClusterLayout("orders", 1, 3, 1);
+    LocalCluster cluster =
+        clusters.start(clusters.create(layout, 0, settings, new Launcher(launcherLink)));
+    RejoinClient client = clusters.connect(cluster);
+    List<MemberName> holders = layout.getMembers(GROUP).subList(0, 2);
+    MemberName laggingMember = layout.getMembers(GROUP).getLast();
+    cluster.getProcess(laggingMember).stop();
+    client.execute(Commands.increment("b", 1));
+    Volumes volumes = cluster.getVolumes();
+    for (MemberName holder : holders) {
+      volumes.attachVolume(holder, volumes.copyVolume(cluster.getProcess(holder)));
+    }
+    client.execute(Commands.increment("b", 1));
+    cluster.killAll();
+
+    selectLauncher(Cli.getLauncher().script());
+    cluster.start(laggingMember).waitForEvent("GENERATION_OPENED", LocalCluster.TIMEOUT);
+    selectLauncher(earlierLauncher);
+    cluster.start(holders);
+
+    Instant endTime = Instant.now().plus(RECOVERY_TIMEOUT);
+    while (Instant.now().isBefore(endTime)) {
+      assertThat(cluster.getAdmin().getGroupStatus(GROUP).available())
+          .as("the group serves without the second increment")
+          .isFalse();
+      Thread.sleep(200);
+    }
   }
 
   /** Returns whether the Java client of the earlier build can write to the last slot range. */
