@@ -12,7 +12,9 @@ Three related cases are restored too: a truncated newest segment, a store whose 
 
 **Cost.** Such a member no longer has a log of unknown length, so the command takes a log that is as long as the remainder without `--lost-member`, as it does after a lost tail.
 
-**What remains.** Nothing is restored if a running member found the loss: it records the end that it knew, which the remainder does not reach.
-`RecoverySourceTest.restoresWhatRemainsOfALogWhoseLossARunningMemberFound`, expected to fail, shows it. No fix was tried.
+**A loss that a running member found** was still not restored: the member records the end that it knew, which the remainder does not reach.
+`Volume.restoreLog` now takes the remainder if that is later than the member's own log, and keeps the recorded end. `force-recover` names both indexes, and proceeds only with `--lost-member`.
+On real processes with a zeroed newest segment, the command failed with or without that option. It now recovers all 310 flushed keys.
+The last case of `restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment` expected the bug. It now expects the remainder and the report of the recorded end.
 
-**Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment`, `restoresAFlushedStoreWhoseLogDirectoryIsMissing` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.
+**Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment`, `restoresWhatRemainsOfALogWhoseLossARunningMemberFound`, `doesNotRestoreARemainderOverALongerLog`, `restoresAFlushedStoreWhoseLogDirectoryIsMissing` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.

@@ -100,6 +100,24 @@ public record CorruptLog(
         : previous;
   }
 
+  /**
+   * Durably keeps the logs with an unknown end that were set aside before {@code restored}, and
+   * returns the updated record. {@link #readRecord} would drop them once the copy of {@code
+   * restored} has replaced the data of {@code identity}, although they may end later.
+   */
+  CorruptLog keepUnknownEnds(Disk disk, Identity identity, CorruptLog restored) throws IOException {
+    if (filterLogs(restored.previous, log -> log.lastPosition == null) == null) {
+      return this;
+    }
+    // A newer log that had reached the end of restored would have made it obsolete.
+    CorruptLog kept =
+        filterLogs(this, log -> log.lastPosition != null || log.dataNumber < restored.dataNumber);
+    CorruptLog updated =
+        new CorruptLog(identity.dataNumber(), restored.historyId, LogPosition.ZERO, null, kept);
+    getFile(disk).writeValue(updated, CorruptLog::write);
+    return updated;
+  }
+
   /** Durably records that {@code log}, which is this or a previous one, is not restorable. */
   void markUnrestorable(Disk disk, CorruptLog log) throws IOException {
     withUnrestorableLog(log.dataNumber).writeRecord(disk);
@@ -179,9 +197,10 @@ public record CorruptLog(
 
   /**
    * Durably creates {@code target} with a copy of the whole log and an empty store, or else of the
-   * store and the later entries. If both are missing or corrupt, it returns false.
+   * store and the later entries. Returns the end of the copy, which precedes {@code lastPosition}
+   * if the log has lost its tail, or null if both are missing or corrupt.
    */
-  boolean copyLog(
+  @Nullable LogPosition copyLog(
       DataDirectory target, StateStore.Factory stores, LogOptions options, long saltSeed)
       throws IOException {
     Disk disk = target.disk();
@@ -189,17 +208,18 @@ public record CorruptLog(
         new DataDirectory(disk, VolumeRoot.findSetAsideDirectory(disk, dataNumber));
     disk.createDirectory(target.path());
     disk.createDirectory(target.getStorePath());
+    LogPosition end = lastPosition;
     try {
       if (!copyWholeLog(source, target, options, saltSeed)) {
-        copyStoreAndSuffix(source, target, stores, options, saltSeed);
+        end = copyStoreAndSuffix(source, target, stores, options, saltSeed);
       }
     } catch (CorruptDataException corrupt) {
       LOGGER.warn("Cannot restore the set-aside log: {}", corrupt.getMessage());
-      return false;
+      return null;
     }
     disk.syncDirectory(target.path());
     disk.syncDirectory(Disk.ROOT);
-    return true;
+    return end;
   }
 
   private boolean copyWholeLog(
@@ -219,7 +239,7 @@ public record CorruptLog(
     return false;
   }
 
-  private void copyStoreAndSuffix(
+  private LogPosition copyStoreAndSuffix(
       DataDirectory source,
       DataDirectory target,
       StateStore.Factory stores,
@@ -228,13 +248,16 @@ public record CorruptLog(
       throws IOException {
     Disk disk = source.disk();
     LogPosition applied = stores.verify(disk, source.findStorePath()).position();
+    LogPosition end;
     try (Log log = Log.create(disk, target.getLogPath(), options, saltSeed, applied)) {
       IntactSuffix suffix = new IntactSuffix(disk, source.getLogPath(), options, applied);
-      if (endsAfter(applied) && endsAfter(suffix.copyEntries(log))) {
-        throw new CorruptDataException(source.getLogPath() + " ends before " + lastPosition);
-      }
+      end = endsAfter(applied) ? suffix.copyEntries(log) : applied;
+    }
+    if (end.equals(LogPosition.ZERO) && endsAfter(end)) {
+      throw new CorruptDataException(source.getLogPath() + " has no entry up to " + lastPosition);
     }
     source.copyStoreTo(target);
+    return end;
   }
 
   private static void write(Encoder out, CorruptLog log) {

@@ -27,6 +27,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -61,6 +64,7 @@ public final class Volume implements ImageProvider, Closeable {
   private final Executor openExecutor;
   private final AtomicLong nextSaltSeed;
   private final AtomicLong exportCount = new AtomicLong();
+  private final AtomicLong recoveryPinCount = new AtomicLong();
   private final LogRetention retention;
   private final LogFormatScanner formatScanner = new LogFormatScanner();
 
@@ -72,8 +76,8 @@ public final class Volume implements ImageProvider, Closeable {
   private volatile GroupFormat stagedFormat = GroupFormat.INITIAL;
   private volatile LogIndex commitIndex = LogIndex.ZERO;
 
-  /** Whether {@link #RECOVERY_PIN} keeps the whole log until the store is replaced. */
-  private volatile boolean hasCorruptStore;
+  /** The pins that keep the whole log until a damaged store is replaced or verified. */
+  private final Set<String> damagedStorePins = ConcurrentHashMap.newKeySet();
 
   /** The record for {@link #markObsoleteLogs}, cached so that an append reads no file. */
   private volatile @Nullable CorruptLog corruptLog;
@@ -99,6 +103,7 @@ public final class Volume implements ImageProvider, Closeable {
     this.data = root.openData(new ReplicaDataFormat(opensStore));
     if (!opensStore) {
       retention.pin(RECOVERY_PIN, LogIndex.ZERO);
+      damagedStorePins.add(RECOVERY_PIN);
     }
   }
 
@@ -346,9 +351,11 @@ public final class Volume implements ImageProvider, Closeable {
    * @param isCancelled is polled between files, and skips the rest
    */
   public void verifyFiles(BooleanSupplier isCancelled) throws IOException {
+    Set<String> earlierPins = Set.copyOf(damagedStorePins);
     evictMetadata();
     var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
     data.log().verifySegments(isCancelled);
+    releasePins(earlierPins, isCancelled);
   }
 
   /**
@@ -363,7 +370,8 @@ public final class Volume implements ImageProvider, Closeable {
     Log log = data.log();
     boolean isStoreIntact = true;
     // The checkpoint's flush would let maintenance compact the log.
-    retention.pin(RECOVERY_PIN, LogIndex.ZERO);
+    String pin = RECOVERY_PIN + recoveryPinCount.incrementAndGet();
+    retention.pin(pin, LogIndex.ZERO);
     try {
       var _ = verifyCheckpoint(_ -> isCancelled.getAsBoolean());
     } catch (IOException failure) {
@@ -372,10 +380,10 @@ public final class Volume implements ImageProvider, Closeable {
         throw failure;
       }
       isStoreIntact = false;
-      hasCorruptStore = true;
+      damagedStorePins.add(pin);
     } finally {
-      if (!hasCorruptStore) {
-        retention.unpin(RECOVERY_PIN);
+      if (isStoreIntact) {
+        retention.unpin(pin);
       }
     }
     try {
@@ -398,6 +406,7 @@ public final class Volume implements ImageProvider, Closeable {
    * @param random orders the files, so that interrupted calls do not all read the same ones
    */
   public void scrubFiles(BooleanSupplier isCancelled, RandomGenerator random) throws IOException {
+    Set<String> earlierPins = Set.copyOf(damagedStorePins);
     evictMetadata();
     List<String> names = new ArrayList<>();
     // Each name is collected, and so excluded.
@@ -420,6 +429,15 @@ public final class Volume implements ImageProvider, Closeable {
           }
         }
       }
+    }
+    releasePins(earlierPins, isCancelled);
+  }
+
+  /** A cancelled verification has skipped files, so it releases none of {@code pins}. */
+  private void releasePins(Set<String> pins, BooleanSupplier isCancelled) {
+    if (!pins.isEmpty() && !isCancelled.getAsBoolean()) {
+      pins.forEach(retention::unpin);
+      damagedStorePins.removeAll(pins);
     }
   }
 
@@ -551,8 +569,7 @@ public final class Volume implements ImageProvider, Closeable {
       close();
       data = openInstalledData(waitForSpace);
       closed = false;
-      hasCorruptStore = false;
-      retention.unpin(RECOVERY_PIN);
+      releasePins(Set.copyOf(damagedStorePins), () -> false);
       // Without its end mark, a damaged last batch looks torn, but the core counts on every entry.
       if (!data.summary().equals(expected)) {
         throw new CorruptDataException(
@@ -596,37 +613,48 @@ public final class Volume implements ImageProvider, Closeable {
 
   /**
    * Atomically replaces the data by a copy of a later, restorable {@link CorruptLog}, if any. The
-   * volume gets the log's history but no generation, so it still matches no membership. Only {@link
+   * volume gets the log's history but no generation, so it still matches no membership. Of a log
+   * that has lost its tail it copies the remainder, and still reports the recorded end. Only {@link
    * #close} may follow.
    */
   public void restoreLog() throws IOException {
     CorruptLog newest = readCorruptLog();
     CorruptLog log = newest == null ? null : newest.findRestorableLog();
     History history = log == null ? null : log.restorableHistory();
-    if (newest == null || log == null || history == null || !isBehind(log)) {
+    if (newest == null
+        || log == null
+        || history == null
+        || !isBehind(history, log.lastPosition())) {
       return;
     }
     discardImage();
+    LogPosition copiedEnd;
     boolean isCopied = false;
     try {
       DataDirectory staging = new DataDirectory(disk, root.getStagingDirectory());
-      isCopied = log.copyLog(staging, stores, options.log(), nextSaltSeed.incrementAndGet());
+      copiedEnd = log.copyLog(staging, stores, options.log(), nextSaltSeed.incrementAndGet());
+      isCopied = isBehind(history, copiedEnd);
     } finally {
       if (!isCopied) {
         discardImage();
       }
     }
     if (isCopied) {
+      newest = newest.keepUnknownEnds(disk, root.getIdentity(), log);
       root.switchToStagedData(getState().withoutData().withHistory(history));
-    } else {
+    }
+    if (!isCopied || !Objects.equals(copiedEnd, log.lastPosition())) {
       newest.markUnrestorable(disk, log);
     }
   }
 
-  /** A rebuild adopts the leader's history before it has the entries of {@code log}. */
-  private boolean isBehind(CorruptLog log) {
-    return getState().history() == null
-        || log.isLaterThan(getState(), data.log().getRange().getLastPosition());
+  /** A rebuild adopts the leader's history before it has the entries up to {@code end}. */
+  private boolean isBehind(History history, @Nullable LogPosition end) {
+    History own = getState().history();
+    return end != null
+        && (own == null
+            || (own.id().equals(history.id())
+                && end.isAfter(data.log().getRange().getLastPosition())));
   }
 
   /** A store that has applied nothing is not rebuilt, so that corruption cannot cause a loop. */

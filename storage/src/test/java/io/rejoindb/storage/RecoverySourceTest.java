@@ -19,6 +19,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -212,7 +214,7 @@ class RecoverySourceTest {
     "33, 33, false, true",
     "32, 31, true, false",
     "32, 31, false, false",
-    "33, 32, true, false"
+    "33, 32, true, true"
   })
   void restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment(
       int damagedIndex, int flushedIndex, boolean isRunning, boolean isRestored)
@@ -237,8 +239,12 @@ class RecoverySourceTest {
 
     assertThat(subject.volume.getState().history() != null).isEqualTo(isRestored);
     assertThat(subject.stores.current.entries).hasSize(isRestored ? flushedIndex : 0);
+    boolean isCovered = flushedIndex >= damagedIndex;
     assertThat(subject.readFrom(flushedIndex + 1))
-        .isEqualTo(isRestored ? entries.subList(flushedIndex - 30, 3) : List.of());
+        .isEqualTo(isCovered ? entries.subList(flushedIndex - 30, 3) : List.of());
+    if (isRunning && !isCovered) {
+      assertReportsUnrestorableEnd(entries.getLast());
+    }
   }
 
   @Test
@@ -376,9 +382,6 @@ class RecoverySourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-newest-segment-blocks-restore.md",
-      withExceptions = AssertionError.class)
   void restoresWhatRemainsOfALogWhoseLossARunningMemberFound() throws IOException {
     Files.delete(listSegments("data-1/log").getLast());
     subject.volume.setCorruptDataAside(true);
@@ -386,6 +389,38 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.volume.getLogSummary().lastIndex()).isEqualTo(new LogIndex(23));
+    assertReportsUnrestorableEnd(ENTRIES.getLast());
+  }
+
+  @Test
+  void doesNotRestoreARemainderOverALongerLog() throws IOException {
+    Files.delete(listSegments("data-1/log").getLast());
+    subject.volume.setCorruptDataAside(true);
+    subject.reopen();
+    subject.joinHistory();
+    subject.volume.appendEntries(ENTRIES.subList(0, 24));
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES.subList(0, 24));
+    assertReportsUnrestorableEnd(ENTRIES.getLast());
+  }
+
+  @Test
+  void reportsAnEarlierLogWithAnUnknownEndAfterARestore() throws IOException {
+    subject.disk.deleteRecursively("data-1/log");
+    subject.reopen();
+    subject.joinHistory();
+    subject.volume.appendEntries(ENTRIES.subList(0, 2));
+    subject.volume.setCorruptDataAside(true);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES.subList(0, 2));
+    assertThat(
+            Stream.iterate(subject.volume.readCorruptLog(), Objects::nonNull, CorruptLog::previous))
+        .anyMatch(log -> log.dataNumber() == 1 && log.lastPosition() == null)
+        .allMatch(log -> log.restorableHistory() == null);
   }
 
   @Test
@@ -500,9 +535,7 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES.subList(0, 2));
-    assertThat(subject.volume.readCorruptLog())
-        .extracting(CorruptLog::lastPosition, CorruptLog::restorableHistory)
-        .containsExactly(ENTRIES.getLast().position(), null);
+    assertReportsUnrestorableEnd(ENTRIES.getLast());
   }
 
   @Test
@@ -541,6 +574,31 @@ class RecoverySourceTest {
     subject.volume.runMaintenance();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void compactsTheLogOnlyAfterACompleteVerificationOfTheStore(boolean isScrub, boolean isCancelled)
+      throws IOException {
+    subject.stores.isCorrupt = true;
+    subject.volume.verifyForRecovery(false, () -> false);
+    subject.stores.isCorrupt = false;
+    subject.stores.current.requestFlush();
+
+    if (isScrub) {
+      subject.volume.scrubFiles(() -> isCancelled, new Random(1));
+    } else {
+      subject.volume.verifyFiles(() -> isCancelled);
+    }
+    subject.volume.runMaintenance();
+
+    assertThat(subject.readFrom(1)).isEqualTo(isCancelled ? ENTRIES : List.of());
+  }
+
+  private void assertReportsUnrestorableEnd(LogEntry lastEntry) throws IOException {
+    assertThat(subject.volume.readCorruptLog())
+        .extracting(CorruptLog::lastPosition, CorruptLog::restorableHistory)
+        .containsExactly(lastEntry.position(), null);
   }
 
   private void installSnapshot(Path sourceDirectory, List<LogEntry> entries) throws IOException {

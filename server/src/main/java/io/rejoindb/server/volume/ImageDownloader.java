@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
@@ -30,6 +31,7 @@ final class ImageDownloader implements AutoCloseable {
   private static final int CONNECT_ATTEMPT_COUNT = 5;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final Duration MAX_RESUME_WAIT = Duration.ofSeconds(30);
+  private static final Duration LATER_SNAPSHOT_TIMEOUT = Duration.ofSeconds(2);
   private static final Executor CONNECT_RETRY_DELAY =
       CompletableFuture.delayedExecutor(RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
 
@@ -44,6 +46,9 @@ final class ImageDownloader implements AutoCloseable {
    * Whether a failed or discarded fetch, or an earlier process, may have left files to resume from.
    */
   private boolean mayHaveAbandonedImage = true;
+
+  /** When the first snapshot arrived that was not after the log's end. Confined to the executor. */
+  private @Nullable Long firstStaleSnapshotNanos;
 
   ImageDownloader(Volume volume, StorageSupervisor supervisor, ImageConnector connector) {
     this.volume = volume;
@@ -111,6 +116,23 @@ final class ImageDownloader implements AutoCloseable {
       mayHaveAbandonedImage = !(result instanceof StagedImage);
       onFetched.accept(result);
     }
+  }
+
+  /**
+   * A member without a store fetches a snapshot while its readmission commits, and cannot install
+   * one that its log contains. If no commit follows, the core must still get such a snapshot, since
+   * it then asks for the source's log.
+   */
+  private boolean shouldAwaitLaterSnapshot(LogPosition snapshotPosition) {
+    LogSummary log = volume.getLogSummary();
+    if (log.hasStore() || snapshotPosition.isAfter(log.lastPosition())) {
+      return false;
+    }
+    long nowNanos = System.nanoTime();
+    if (firstStaleSnapshotNanos == null) {
+      firstStaleSnapshotNanos = nowNanos;
+    }
+    return nowNanos - firstStaleSnapshotNanos < LATER_SNAPSHOT_TIMEOUT.toNanos();
   }
 
   private void cancelFetch() {
@@ -197,6 +219,11 @@ final class ImageDownloader implements AutoCloseable {
       if (lastImage != null && lastImage.getManifest().log().base().isAfter(base)) {
         image.close();
         throw new ImageUnavailableException("the restarted source has only applied " + base);
+      }
+      if (!includeLog && shouldAwaitLaterSnapshot(base)) {
+        image.close();
+        throw new ImageUnavailableException(
+            "the snapshot at " + base + " is not after the log's end");
       }
       lastImage = image;
       return image;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,6 +224,30 @@ class ThreadedReplicaStorageTest {
       replica.disk.availableBytes = () -> Long.MAX_VALUE;
       assertThat(fetchImage(source.peer)).isInstanceOf(StagedImage.class);
       assertThat(replica.notifications).containsExactly(true, false);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 21})
+  void aVolumeWithoutAStoreWaitsBrieflyForASnapshotAfterItsLog(int commitIndex) throws Exception {
+    replica.commitEntries(createEntries(1, 1, 19));
+    try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
+      receiver.commitEntries(createEntries(1, 1, 20));
+      receiver.awaitDone(receiver.storage::discardStore);
+    }
+    try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
+      Consumer<Consumer<FetchResult>> fetchSnapshot =
+          onFetched -> receiver.storage.fetchImage(replica.peer, false, onFetched);
+      FetchResult result = receiver.await(fetchSnapshot);
+      assertThat(result).isInstanceOf(FetchResult.Failed.class);
+
+      replica.commitEntries(createEntries(1, 20, commitIndex));
+      for (int attempt = 0; attempt < 50 && result instanceof FetchResult.Failed; attempt++) {
+        Thread.sleep(200);
+        result = receiver.await(fetchSnapshot);
+      }
+
+      assertThat(((StagedImage) result).log().appliedIndex().value()).isEqualTo(commitIndex);
     }
   }
 
