@@ -370,6 +370,23 @@ class RestoreCompletenessTest {
   }
 
   @Test
+  void aBackupDoesNotOmitAStoppedClaimant() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    cluster.addGroups(2);
+    cluster.kill(cluster.getLayout().getMembers(GROUP));
+    Cli.assertSucceeds(
+        "claim-slots", configOption, "--group=1", "--lost-group=0", "--orphaned-slots=0-9");
+    cluster.start(cluster.getLayout().getMembers(GROUP));
+    Conditions.waitUntil(
+        "the dispute", () -> !cluster.getAdmin().observeGroup(GROUP).getDisputedSlots().isEmpty());
+    cluster.kill(cluster.getLayout().getMembers(new GroupId(1)));
+
+    Cli.Result result = Cli.run("backup", configOption, "--directory=" + backups, "--timeout=3s");
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+  }
+
+  @Test
   void aBackupSkipsASourceWhoseVolumeIsStalled() throws Exception {
     SyncFaults syncs = new SyncFaults(clusters.createDirectory());
     startCluster(1, syncs.getLauncher());

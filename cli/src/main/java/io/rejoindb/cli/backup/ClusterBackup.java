@@ -46,6 +46,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,11 @@ public final class ClusterBackup {
   private final Options options;
   private final String previousName;
   private final @Nullable BackupManifest previous;
+
+  /**
+   * The slots that each leader refused before its group's copy. The other owner may have no copy.
+   */
+  private final Map<GroupId, SlotSet> refusedSlotsByGroup = new ConcurrentHashMap<>();
 
   private ClusterBackup(
       AdminClient admin, BackupRepository repository, PeerClient images, Options options)
@@ -187,7 +193,8 @@ public final class ClusterBackup {
 
   /** Returns the slots whose owner's copy may have older rows than another group retains. */
   private SlotSet readDisputedSlots(BackupManifest manifest) throws IOException {
-    SlotSet disputedSlots = SlotSet.EMPTY;
+    SlotSet disputedSlots =
+        refusedSlotsByGroup.values().stream().reduce(SlotSet.EMPTY, SlotSet::union);
     for (GroupBackup copy : manifest.groups()) {
       SlotOwnership ownership = manifest.getOwnership(copy);
       if (ownership.revision() > 0) {
@@ -294,7 +301,9 @@ public final class ClusterBackup {
 
   private Optional<CommittedPrefix> findCommittedPrefix(GroupId group) {
     GroupView view = admin.observeGroup(group);
-    return view.findConfirmedCommitIndex()
+    refusedSlotsByGroup.put(group, view.getDisputedSlots());
+    return view.findCurrentOwnership()
+        .flatMap(_ -> view.findConfirmedCommitIndex())
         .map(index ->
             new CommittedPrefix(
                 requireNonNull(view.findLeader().orElseThrow().report().history()).id(), index));
