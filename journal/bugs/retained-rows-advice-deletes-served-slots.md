@@ -10,6 +10,12 @@ and an acknowledged value went back to that of the returned group.
 **Fix.** `status` names the command only if every group has reported its slots, and none of this group's has a second owner or is disputed. Otherwise it names the dispute to end first.
 The advice for refused slots has the same check for served ones.
 
-**Open.** If two groups each serve slots that they have claimed from the other, either resolution deletes served rows. `status` advises neither; copy the keys first.
+**Mutual claims.** Advice was not enough if two groups had claimed slots of each other. On real processes, the resolution on group 0 deleted its outdated slots 100-199 and its served slots 9000-9099,
+and an acknowledged value was lost. With three groups, the result depended on the order of the resolutions.
 
-**Tests.** `SlotOperationsTest.statusAdvisesDeletingRetainedRowsOnlyIfThatDeletesNoOtherSlots` and `statusSeparatesTheServedSlotsOfAGroupThatRefusesOthers`.
+The leader now refuses a resolution that would delete served rows, or copies whose epochs suggest different disputes, unless `--slots` names them. It deletes nothing outside `--slots`, and `status` prints the command for the refused slots.
+Retained rows count as another dispute, since a forced recovery can turn the outdated copy into them.
+
+**Cost.** Deleting a serving claimant's copy needs `--slots`. So does deleting all copies of a returned group that once claimed some of them.
+
+**Tests.** `MutualClaimsTest`, and in `SlotOperationsTest`: `statusAdvisesDeletingRetainedRowsOnlyIfThatDeletesNoOtherSlots`, `statusSeparatesTheServedSlotsOfAGroupThatRefusesOthers` and `statusAdvisesACommandForGroupsThatHaveClaimedSlotsOfEachOther`.

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.status.RequestResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,10 +50,20 @@ final class ClaimSlotsCommand implements Callable<Integer> {
           "For slots that another group owns too: DELETE this group's copy, or keep it if the other is a --lost-group. Also deletes the retained rows that status reports.")
   boolean resolveDisputes;
 
+  @Option(
+      names = "--slots",
+      paramLabel = "RANGES",
+      description =
+          "With --resolve-disputes: delete only rows of these slots. Required if the group serves some of its copies, or has several disputes.")
+  @Nullable SlotSet slots;
+
   @Override
   public Integer call() {
     if (resolveDisputes && !orphanedSlots.isEmpty()) {
       throw new ConfigException("--resolve-disputes cannot be combined with --orphaned-slots");
+    }
+    if (slots != null && !resolveDisputes) {
+      throw new ConfigException("--slots requires --resolve-disputes");
     }
     AdminClient client = cluster.openClient();
     ClusterOptions.checkGroups(client, List.of(group));
@@ -65,7 +76,8 @@ final class ClaimSlotsCommand implements Callable<Integer> {
             .toList());
     RequestResult result =
         resolveDisputes
-            ? SlotClaims.sendResolution(client, group, new AdminAction.ResolveDisputes(lostGroups))
+            ? SlotClaims.sendResolution(
+                client, group, new AdminAction.ResolveDisputes(lostGroups, slots))
             : SlotClaims.sendClaim(
                 client, group, new AdminAction.ClaimSlots(orphanedSlots, lostGroups));
     if (!result.accepted()) {

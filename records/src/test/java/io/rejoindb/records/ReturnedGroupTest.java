@@ -481,7 +481,9 @@ class ReturnedGroupTest {
     first.call("SET {t} discarded");
     long discardedVersion = Long.parseLong(first.call("RJ.VERSION {t}"));
 
-    assertThat(resolveDisputes(first).accepted()).isTrue();
+    RequestResult result =
+        cluster.awaitResult(callback -> first.mover.resolveDisputes(List.of(), SLOTS, callback));
+    assertThat(result.accepted()).isTrue();
     assertThat(TestConnection.format(cluster.callFeed(first, cursor))).contains("CURSORINVALID");
     lost.call("SET {t} later");
     assertThat(Long.parseLong(lost.call("RJ.VERSION {t}"))).isGreaterThan(discardedVersion);

@@ -226,7 +226,10 @@ class SlotOwnerTest {
     second.call("SET {t} discarded");
     int claimEntryCount = second.replica.log.size();
 
-    assertThat(resolveDisputes(second).accepted()).isTrue();
+    assertRefused(resolveDisputes(second), "serves slots " + SLOTS);
+    RequestResult result =
+        cluster.awaitResult(callback -> second.mover.resolveDisputes(List.of(), SLOTS, callback));
+    assertThat(result.accepted()).isTrue();
     cluster.finishMoves();
     exchangeHints();
     assertThat(first.call("GET {t}")).isEqualTo("old");
@@ -250,7 +253,7 @@ class SlotOwnerTest {
     second.call("SET {t} new");
     cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
     List<RequestResult> results = new ArrayList<>();
-    second.mover.resolveDisputes(List.of(), results::add);
+    second.mover.resolveDisputes(List.of(), SLOTS, results::add);
     cluster.runUntil(
         () -> !results.isEmpty() || cluster.messages.stream().anyMatch(cluster.isHeld));
 

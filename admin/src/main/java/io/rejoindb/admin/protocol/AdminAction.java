@@ -201,8 +201,11 @@ public sealed interface AdminAction {
   /**
    * Gives up and deletes the disputed slots whose other owner answers, and serves those of {@code
    * lostGroups} again.
+   *
+   * @param slots the only slots whose rows may be deleted; required for served slots and for
+   *     several disputes
    */
-  record ResolveDisputes(List<GroupId> lostGroups) implements SlotAction {
+  record ResolveDisputes(List<GroupId> lostGroups, @Nullable SlotSet slots) implements SlotAction {
     public ResolveDisputes {
       lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
     }

@@ -91,8 +91,8 @@ final class ReleaseAnalysis {
   }
 
   /**
-   * A resolution also deletes the group's copy of every slot that has a second owner, which only a
-   * complete {@code ownershipByGroup} excludes.
+   * A resolution without {@code --slots} also applies to every slot that has a second owner, which
+   * only a complete {@code ownershipByGroup} excludes.
    */
   private static String adviseDeletion(
       GroupView view, Map<GroupId, SlotOwnership> ownershipByGroup, boolean isComplete) {
@@ -102,7 +102,7 @@ final class ReleaseAnalysis {
             .intersect(getSlotsOfOtherGroups(view.group(), ownershipByGroup))
             .union(view.getDisputedSlots());
     if (!contested.isEmpty()) {
-      return "Deleting them now would also delete its copy of slots %s, so end the dispute about those first."
+      return "A resolution would also apply to its copy of slots %s, so end the dispute about those first."
           .formatted(contested);
     }
     return isComplete
@@ -144,15 +144,20 @@ final class ReleaseAnalysis {
         claimCommands.add("claim-slots --group %s --orphaned-slots %s".formatted(other, released));
       }
     }
-    // A resolution applies to the whole group, and so deletes its copy of these slots too.
+    // A resolution without --slots applies to these slots too.
     SlotOwnership own = view.getOwnership();
     SlotSet duplicated = own.getOwnedSlots().union(getReleasedSlots(own)).intersect(ownedElsewhere);
     SlotSet served = own.getConfirmedSlots().intersect(ownedElsewhere).subtract(disputed);
     String advice;
     if (!served.isEmpty()) {
       advice =
-          "It serves slots %s, which another group owns too, and a resolution on this group would delete their rows as well. End the dispute about those first."
-              .formatted(served);
+          "It serves slots %s, which another group owns too. %s"
+              .formatted(
+                  served,
+                  ownedElsewhere.containsAll(disputed)
+                      ? "To delete only its copy of the refused slots, run claim-slots --group %s --resolve-disputes --slots %s."
+                          .formatted(view.group(), disputed)
+                      : "End the dispute about those first.");
     } else if (!duplicated.isEmpty()) {
       advice =
           "It has a copy of slots %s, which another group owns. Run claim-slots --resolve-disputes for each group whose copy is to be deleted."

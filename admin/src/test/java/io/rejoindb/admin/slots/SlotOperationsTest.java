@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves of slots 0-9 from group 0, of three groups with scripted leaders. */
 class SlotOperationsTest {
@@ -401,13 +400,11 @@ class SlotOperationsTest {
 
     assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
         .contains("It serves slots 6000-6009")
-        .doesNotContain("--resolve-disputes");
+        .containsOnlyOnce("--resolve-disputes")
+        .endsWith("--group 0 --resolve-disputes --slots 0-9.");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/retained-rows-advice-deletes-served-slots.md",
-      withExceptions = AssertionError.class)
   void statusAdvisesACommandForGroupsThatHaveClaimedSlotsOfEachOther() {
     assignAtTarget(SlotAssignment.computeAdoptionEpoch(0), null);
     claimSlotsOfTarget();

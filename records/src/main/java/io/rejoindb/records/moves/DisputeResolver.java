@@ -12,12 +12,13 @@ import io.rejoindb.records.keyspace.VersionEpochs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a group's disputes at an administrator's request. The group gives up the slots whose other
- * owner answers, even those that it serves after a claim, and the disputed ones of which a move has
- * a competing copy. It keeps those whose other owner is lost.
+ * owner answers, and the disputed ones of which a move has a competing copy. It keeps those whose
+ * other owner is lost.
  */
 final class DisputeResolver {
   private final MoveContext context;
@@ -26,6 +27,7 @@ final class DisputeResolver {
   private final Consumer<RequestResult> callback;
   private final Consumer<RequestResult> onNoDispute;
   private final GroupSurvey survey;
+  private final @Nullable SlotSet selectedSlots;
   private SlotSet slots;
 
   /** If no slot is disputed, {@code onNoDispute} gets the refusal instead of {@code callback}. */
@@ -33,12 +35,14 @@ final class DisputeResolver {
       MoveContext context,
       StoredDisputes storedDisputes,
       List<GroupId> lostGroups,
+      @Nullable SlotSet selectedSlots,
       Consumer<RequestResult> callback,
       Consumer<RequestResult> onNoDispute) {
     this.context = context;
     this.storedDisputes = storedDisputes;
     initialOwnership = context.getCommittedOwnership();
     slots = context.writer.getDisputedSlots();
+    this.selectedSlots = selectedSlots;
     this.callback = callback;
     this.onNoDispute = onNoDispute;
     survey =
@@ -59,12 +63,20 @@ final class DisputeResolver {
               SlotSet.ofBits(
                   DisputeMonitor.findDuplicatedSlots(initialOwnership, own, report.ownership())));
     }
+    if (selectedSlots != null) {
+      slots = slots.intersect(selectedSlots);
+    }
     RequestResult refusal = findRefusal(own, reports);
+    if (refusal == null && selectedSlots == null) {
+      refusal = findSelectionRefusal(own, reports);
+    }
     if (refusal != null) {
       callback.accept(refusal);
     } else if (slots.isEmpty()) {
       onNoDispute.accept(
-          RequestResult.reject("group %s has no disputed slots".formatted(context.group)));
+          RequestResult.reject(
+              "group %s has no disputed slots%s"
+                  .formatted(context.group, selectedSlots == null ? "" : " in " + selectedSlots)));
     } else {
       raiseVersions(reports, 0);
     }
@@ -121,15 +133,14 @@ final class DisputeResolver {
     }
     MoveReply.Report report = reports.get(reportIndex);
     SlotOwnership other = report.ownership();
-    BitSet outranked = new BitSet();
-    other.getOwnedSlots().intersect(slots).toBits().stream()
-        .filter(slot -> other.getEpoch(slot) <= initialOwnership.getEpoch(slot))
-        .forEach(outranked::set);
-    if (outranked.isEmpty()) {
+    SlotSet yielded =
+        filterSlots(
+            other.getOwnedSlots().intersect(slots),
+            slot -> other.getEpoch(slot) <= initialOwnership.getEpoch(slot));
+    if (yielded.isEmpty()) {
       raiseEpochs(reports, reportIndex + 1);
       return;
     }
-    SlotSet yielded = SlotSet.ofBits(outranked);
     long epoch =
         SlotAssignment.computeAdoptionEpoch(
             OwnershipConfirmer.findHighestEpoch(context, reports, yielded));
@@ -161,17 +172,71 @@ final class DisputeResolver {
     return null;
   }
 
+  /**
+   * Requires {@link #selectedSlots} for deleting served rows, or the copies of several disputes, or
+   * one together with retained rows. The group may be the claimant in one dispute and the former
+   * owner in another.
+   */
+  private @Nullable RequestResult findSelectionRefusal(
+      SlotOwnership own, List<MoveReply.Report> reports) {
+    SlotSet yielded = findYieldedSlots(own, reports);
+    if (yielded.isEmpty()) {
+      return null;
+    }
+    SlotOwnership lastServed = storedDisputes.restoreEpochs(own);
+    IntPredicate isOutranked =
+        slot ->
+            reports.stream()
+                .anyMatch(report -> report.ownership().getEpoch(slot) > lastServed.getEpoch(slot));
+    // An outranked slot is disputed as soon as the hint arrives.
+    SlotSet served =
+        filterSlots(yielded.subtract(context.writer.getDisputedSlots()), isOutranked.negate());
+    if (!served.isEmpty()) {
+      return RequestResult.reject(
+          "group %s serves slots %s, and would delete its rows of slots %s; name the slots to delete with --slots"
+              .formatted(context.group, served, yielded));
+    }
+    int firstSlot = yielded.ranges().getFirst().first();
+    SlotSet otherSlots =
+        filterSlots(
+            yielded,
+            slot ->
+                isOutranked.test(slot) != isOutranked.test(firstSlot)
+                    || SlotAssignment.differsByAdoption(
+                        lastServed.getEpoch(slot), lastServed.getEpoch(firstSlot)));
+    for (SlotMove move : own.moves()) {
+      if (move.step() == SlotMove.Step.RELEASED) {
+        otherSlots = otherSlots.union(move.slots());
+      }
+    }
+    return otherSlots.isEmpty()
+        ? null
+        : RequestResult.reject(
+            "slots %s and slots %s of group %s may be in different disputes; name the slots to delete with --slots"
+                .formatted(yielded.subtract(otherSlots), otherSlots, context.group));
+  }
+
+  private static SlotSet filterSlots(SlotSet candidates, IntPredicate predicate) {
+    return SlotSet.ofBits(
+        candidates.toBits().stream()
+            .filter(predicate)
+            .collect(BitSet::new, BitSet::set, BitSet::or));
+  }
+
+  private SlotSet findYieldedSlots(SlotOwnership own, List<MoveReply.Report> reports) {
+    return reports.stream()
+        .map(report -> report.ownership().getOwnedSlots())
+        .reduce(storedDisputes.findContestedSlots(own, reports), SlotSet::union)
+        .intersect(slots);
+  }
+
   private RequestResult resolveDisputes(KeyspaceWriter keyspace, List<MoveReply.Report> reports) {
     SlotOwnership own = keyspace.getOwnership();
     RequestResult refusal = findRefusal(own, reports);
     if (refusal != null) {
       return refusal;
     }
-    SlotSet yielded =
-        reports.stream()
-            .map(report -> report.ownership().getOwnedSlots())
-            .reduce(storedDisputes.findContestedSlots(own, reports), SlotSet::union)
-            .intersect(slots);
+    SlotSet yielded = findYieldedSlots(own, reports);
     storedDisputes.removeSlots(keyspace, slots);
     if (!yielded.isEmpty()) {
       // The lowest epoch marks the rows as older than those of any other owner.

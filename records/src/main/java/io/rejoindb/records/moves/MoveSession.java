@@ -208,9 +208,13 @@ final class MoveSession {
         });
   }
 
-  void resolveDisputes(List<GroupId> lostGroups, Consumer<RequestResult> callback) {
+  void resolveDisputes(
+      List<GroupId> lostGroups, @Nullable SlotSet selectedSlots, Consumer<RequestResult> callback) {
     RetainedRows retainedRows = new RetainedRows(context, lostGroups, REQUEST_TIMEOUT_NANOS);
-    Consumer<RequestResult> deleteRows = result -> retainedRows.deleteRows(result, callback);
+    Consumer<RequestResult> deleteRows =
+        result ->
+            retainedRows.deleteRows(
+                selectedSlots == null ? SlotSet.ALL : selectedSlots, result, callback);
     Consumer<RequestResult> onResolved =
         result -> {
           if (result.accepted()) {
@@ -223,7 +227,13 @@ final class MoveSession {
             callback.accept(result);
           }
         };
-    new DisputeResolver(context, disputeMonitor.storedDisputes, lostGroups, onResolved, deleteRows)
+    new DisputeResolver(
+            context,
+            disputeMonitor.storedDisputes,
+            lostGroups,
+            selectedSlots,
+            onResolved,
+            deleteRows)
         .start(REQUEST_TIMEOUT_NANOS);
   }
 

@@ -23,11 +23,16 @@ final class RetainedRows {
     this.timeoutNanos = timeoutNanos;
   }
 
-  /** Passes {@code defaultResult} to {@code callback} if there are no such rows. */
-  void deleteRows(RequestResult defaultResult, Consumer<RequestResult> callback) {
+  /**
+   * Passes {@code defaultResult} to {@code callback} if no such release is within {@code
+   * selectedSlots}.
+   */
+  void deleteRows(
+      SlotSet selectedSlots, RequestResult defaultResult, Consumer<RequestResult> callback) {
     List<SlotMove> releases =
         context.getCommittedOwnership().moves().stream()
             .filter(move -> move.step() == SlotMove.Step.RELEASED)
+            .filter(move -> selectedSlots.containsAll(move.slots()))
             .toList();
     SlotSet slots = releases.stream().map(SlotMove::slots).reduce(SlotSet.EMPTY, SlotSet::union);
     if (slots.isEmpty()) {

@@ -81,9 +81,19 @@ public final class SlotMover {
   /**
    * Gives up and deletes the disputed slots whose other owner answers, and serves those of {@code
    * lostGroups} again.
+   *
+   * @param selectedSlots the only slots whose rows may be deleted; null for all, which is refused
+   *     if it includes served slots or several disputes
    */
+  public void resolveDisputes(
+      List<GroupId> lostGroups, @Nullable SlotSet selectedSlots, Consumer<RequestResult> callback) {
+    runAction(
+        (current, reply) -> current.resolveDisputes(lostGroups, selectedSlots, reply), callback);
+  }
+
+  /** Resolves the disputes without {@code selectedSlots}. */
   public void resolveDisputes(List<GroupId> lostGroups, Consumer<RequestResult> callback) {
-    runAction((current, reply) -> current.resolveDisputes(lostGroups, reply), callback);
+    resolveDisputes(lostGroups, null, callback);
   }
 
   /** Makes this group refuse all further slots, unless it has slots or a move. */

@@ -36,6 +36,11 @@ final class StoredDisputes {
     return row.getSlots();
   }
 
+  /** See {@link DisputeRow#restoreEpochs}. */
+  SlotOwnership restoreEpochs(SlotOwnership own) {
+    return row.restoreEpochs(own);
+  }
+
   /** Returns the slots of {@code own} of which {@code reports} have a copy that may be newer. */
   SlotSet findContestedSlots(SlotOwnership own, List<MoveReply.Report> reports) {
     SlotOwnership served = row.restoreEpochs(own);

@@ -24,7 +24,7 @@ final class SlotActions {
       case AdminAction.ClaimSlots claim ->
           mover.claimSlots(claim.orphanedSlots(), claim.lostGroups(), result::complete);
       case AdminAction.ResolveDisputes resolution ->
-          mover.resolveDisputes(resolution.lostGroups(), result::complete);
+          mover.resolveDisputes(resolution.lostGroups(), resolution.slots(), result::complete);
       case AdminAction.RetireGroup _ -> mover.retireGroup(result::complete);
       case AdminAction.AnnounceGroups(int limit) -> {
         mover.raiseGroupIdLimit(limit);
