@@ -1,11 +1,14 @@
 package io.rejoindb.cli;
 
 import io.rejoindb.cli.backup.RestorePoint;
+import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -28,8 +31,16 @@ final class RestorePointOptions {
       description = "Replay the archive up to this time, such as 2027-01-08T14:30:00+01:00.")
   @Nullable Instant time;
 
+  @Option(
+      names = "--no-claims-by",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "Assert that claim-slots gave these groups no slots between the end of their archives and --time.")
+  List<GroupId> nonClaimants = new ArrayList<>();
+
   RestorePoint selectPoint() throws IOException {
-    return RestorePoint.select(backup, time);
+    return RestorePoint.select(backup, time).withNonClaimants(nonClaimants);
   }
 
   static final class TimeConverter implements ITypeConverter<Instant> {

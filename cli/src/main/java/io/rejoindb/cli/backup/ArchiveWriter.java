@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
+import io.rejoindb.records.keyspace.ReportedDisputeRow;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.server.volume.ArchiveRequest;
 import java.io.FileOutputStream;
@@ -179,6 +180,9 @@ final class ArchiveWriter {
       if (changedDispute != null) {
         writeEntryFile(entry, GroupArchive.DISPUTE_SUFFIX);
         dispute = changedDispute;
+      }
+      if (!ReportedDisputeRow.findDisputes(entry).isEmpty()) {
+        writeEntryFile(entry, GroupArchive.CLAIMANTS_SUFFIX);
       }
     }
     ArchiveFrame frame =

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.LoggedState;
+import io.rejoindb.records.keyspace.ReportedDisputeRow;
 import io.rejoindb.storage.StateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,7 +26,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -36,9 +36,10 @@ import org.jspecify.annotations.Nullable;
  * The archived log of one history of a group. A segment {@code INDEX-N.log} has the frames that
  * follow that index. {@code INDEX.ownership} repeats an entry that changes the group's slots, so
  * that a restore finds each slot's owner without reading every group's segments. {@code
- * INDEX.dispute} repeats one that stores or ends a dispute. An empty {@code INDEX.start} marks
- * where it began without a backup to continue, or where the group's clock was set back, or where
- * the earlier files were found damaged.
+ * INDEX.dispute} repeats one that stores or ends a dispute, and {@code INDEX.claimants} one that
+ * names other owners of the group's slots. An empty {@code INDEX.start} marks where it began
+ * without a backup to continue, or where the group's clock was set back, or where the earlier files
+ * were found damaged.
  *
  * @param branch 0, or a higher number after each rollback of the group, which reuses its indexes
  */
@@ -47,6 +48,7 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
   static final String SEGMENT_SUFFIX = ".log";
   static final String OWNERSHIP_SUFFIX = ".ownership";
   static final String DISPUTE_SUFFIX = ".dispute";
+  static final String CLAIMANTS_SUFFIX = ".claimants";
   static final String START_SUFFIX = ".start";
   private static final int INDEX_DIGIT_COUNT = 19;
   private static final String GROUP_PREFIX = "group-";
@@ -253,29 +255,6 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
     return endMillis;
   }
 
-  /**
-   * Returns the first time from {@code startMillis} on, and before {@code endMillis}, after which
-   * the archive has no frame or entry for at least {@code minDurationMillis}.
-   */
-  OptionalLong findOutageMillis(
-      LogIndex backupIndex, long startMillis, long endMillis, long minDurationMillis)
-      throws IOException {
-    long lastMillis = startMillis;
-    for (Path file : listSegmentsFrom(backupIndex)) {
-      for (long millis :
-          readSegment(file).frames().stream().flatMapToLong(GroupArchive::listTimes).toArray()) {
-        if (lastMillis >= endMillis) {
-          return OptionalLong.empty();
-        }
-        if (millis - lastMillis >= minDurationMillis) {
-          return OptionalLong.of(lastMillis);
-        }
-        lastMillis = Math.max(lastMillis, millis);
-      }
-    }
-    return lastMillis >= endMillis ? OptionalLong.empty() : OptionalLong.of(lastMillis);
-  }
-
   private static long getEndMillis(ArchiveFrame frame) {
     return listTimes(frame).max().orElseThrow() - 1;
   }
@@ -286,21 +265,39 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
         LongStream.of(frame.coveredMillis()));
   }
 
+  /**
+   * Returns the groups that an entry beyond {@code after} names as owners of this group's slots.
+   */
+  List<GroupId> listClaimants(LogIndex after) throws IOException {
+    List<GroupId> claimants = new ArrayList<>();
+    for (Path file : listFiles(CLAIMANTS_SUFFIX)) {
+      if (parseIndex(file).isAfter(after)) {
+        claimants.addAll(
+            ReportedDisputeRow.findDisputes(readEntryFile(file).entries().getFirst()).keySet());
+      }
+    }
+    return claimants;
+  }
+
+  private ArchiveFrame readEntryFile(Path file) throws IOException {
+    List<ArchiveFrame> frames = readSegment(file).frames();
+    if (frames.size() != 1) {
+      throw new AdminException(file + " is damaged");
+    }
+    return frames.getFirst();
+  }
+
   List<OwnershipEvent> readOwnershipEvents(LogIndex after) throws IOException {
     List<OwnershipEvent> events = new ArrayList<>();
     long timeMillis = 0;
     for (Path file : listFiles(OWNERSHIP_SUFFIX)) {
       if (parseIndex(file).isAfter(after)) {
-        List<ArchiveFrame> frames = readSegment(file).frames();
-        if (frames.size() != 1) {
-          throw new AdminException(file + " is damaged");
-        }
-        LogEntry entry = frames.getFirst().entries().getFirst();
+        ArchiveFrame frame = readEntryFile(file);
+        LogEntry entry = frame.entries().getFirst();
         // The logged clock can be set back, but a replay ends at the first entry beyond its time.
         timeMillis =
             Math.max(
-                timeMillis,
-                Math.max(frames.getFirst().coveredMillis(), LoggedState.readClockMillis(entry)));
+                timeMillis, Math.max(frame.coveredMillis(), LoggedState.readClockMillis(entry)));
         events.add(
             new OwnershipEvent(
                 group, timeMillis, requireNonNull(LoggedState.findOwnership(entry))));

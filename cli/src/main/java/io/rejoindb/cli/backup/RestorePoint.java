@@ -31,9 +31,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backups the directory of all backups and their archive
  * @param time up to when the archive is replayed; null for the backup alone
+ * @param nonClaimants the groups that, as the operator asserts, have claimed no slots between the
+ *     end of their archives and the time
  */
 public record RestorePoint(
-    Path backups, String backupName, BackupManifest manifest, @Nullable Instant time) {
+    Path backups,
+    String backupName,
+    BackupManifest manifest,
+    @Nullable Instant time,
+    List<GroupId> nonClaimants) {
   /** How far a time is moved back to avoid an instant at which a slot changes its owner. */
   static final long MAX_ADJUSTMENT_MILLIS = 1000;
 
@@ -58,7 +64,7 @@ public record RestorePoint(
                 ? repository.readManifest(name)
                 : repository.tryReadManifest(name, damage -> damages.append("; ").append(damage));
         if (manifest != null && (time == null || manifest.isUsableAt(time))) {
-          return new RestorePoint(backups, name, manifest, time).withAddedGroups();
+          return new RestorePoint(backups, name, manifest, time, List.of()).withAddedGroups();
         }
       }
     }
@@ -69,22 +75,37 @@ public record RestorePoint(
             + damages);
   }
 
+  public RestorePoint withNonClaimants(List<GroupId> groups) {
+    return new RestorePoint(backups, backupName, manifest, time, List.copyOf(groups));
+  }
+
   /**
-   * Includes the groups that were added after the backup, and own slots at the time. An archive
-   * that ends before the backup is of an earlier cluster in the same directory.
+   * Returns the archives of the groups that were added after {@code backup}. An archive that ends
+   * before the backup is of an earlier cluster in the same directory.
    */
+  List<GroupArchive> listAddedArchives(BackupManifest backup) throws IOException {
+    List<GroupArchive> archives = new ArrayList<>();
+    long backupMillis = backup.startedAt().toEpochMilli();
+    for (GroupArchive archive :
+        GroupArchive.listArchivesFromCreation(backups, backup.layout().getGroupIdLimit())) {
+      if (archive.findEndMillis(LogIndex.ZERO, backupMillis) >= backupMillis) {
+        archives.add(archive);
+      }
+    }
+    return archives;
+  }
+
+  /** Includes the groups that were added after the backup, and own slots at the time. */
   private RestorePoint withAddedGroups() throws IOException {
     if (time == null) {
       return this;
     }
     RestorePoint point = this;
-    long backupMillis = manifest.startedAt().toEpochMilli();
-    for (GroupArchive archive :
-        GroupArchive.listArchivesFromCreation(backups, manifest.layout().getGroupIdLimit())) {
-      if (point.manifest.findGroup(archive.group()).isEmpty()
-          && archive.findEndMillis(LogIndex.ZERO, backupMillis) >= backupMillis) {
+    for (GroupArchive archive : listAddedArchives(manifest)) {
+      if (point.manifest.findGroup(archive.group()).isEmpty()) {
         RestorePoint extended =
-            new RestorePoint(backups, backupName, point.manifest.withAddedGroup(archive), time);
+            new RestorePoint(
+                backups, backupName, point.manifest.withAddedGroup(archive), time, nonClaimants);
         point =
             extended.readOwnership(archive.group()).getOwnedSlots().isEmpty() ? point : extended;
       }
@@ -144,7 +165,7 @@ public record RestorePoint(
                   time, unclearSlots, backups.resolve(GroupArchive.DIRECTORY_NAME), alignedTime));
     }
     Path source = manifest.isUsableAt(alignedTime) ? backups.resolve(backupName) : backups;
-    return select(source, alignedTime).alignToOwners(slots, groups);
+    return select(source, alignedTime).withNonClaimants(nonClaimants).alignToOwners(slots, groups);
   }
 
   /** Returns the slots that {@code groups} own or are moving, and those released to them. */

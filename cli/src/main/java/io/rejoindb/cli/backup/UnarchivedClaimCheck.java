@@ -9,88 +9,77 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Refuses a time at which a group with an incomplete archive may have claimed the selected slots.
- * Unlike a move, a claim is only in the claimant's log. It requires that the owner does not answer.
+ * Unlike a move, a claim is only in the claimant's log. In a partition, the owner's archive is the
+ * same with and without it.
  */
 record UnarchivedClaimCheck(RestorePoint point, long timeMillis) {
-  /** Above the archiver's poll interval, and below the time to stop, claim and restart a group. */
-  private static final long MIN_OUTAGE_MILLIS = 2000;
-
   /** Throws {@link AdminException} if one of {@code owners} may have outdated rows of the slots. */
   void checkOwners(List<GroupId> owners, SlotSet slots) throws IOException {
-    GroupId incompleteGroup = null;
-    long endMillis = timeMillis;
-    for (GroupBackup backup : point.manifest().groups()) {
-      if (owners.contains(backup.group())) {
-        continue;
-      }
-      GroupArchive archive = point.getArchive(backup.group());
-      long groupEndMillis =
-          Math.max(
-              backup.timeMillis(),
-              archive.findContinuousEndMillis(backup.position().index(), timeMillis));
-      if (groupEndMillis < endMillis) {
-        incompleteGroup = backup.group();
-        endMillis = groupEndMillis;
-      }
-    }
-    if (incompleteGroup == null) {
+    Map<GroupId, Long> endMillisByGroup = findArchiveEnds(owners);
+    endMillisByGroup.keySet().removeAll(point.nonClaimants());
+    endMillisByGroup.values().removeIf(endMillis -> endMillis >= timeMillis);
+    if (endMillisByGroup.isEmpty()) {
       return;
     }
     BackupManifest later = point.findLaterManifest();
     for (GroupId owner : owners) {
       SlotOwnership ownership = point.readOwnership(owner);
       SlotSet owned = ownership.getOwnedSlots().intersect(slots);
-      if (owned.isEmpty() || (later != null && excludesClaim(later, ownership, owned))) {
-        continue;
-      }
-      OptionalLong claimMillis = findEarliestClaimMillis(owner, ownership, owned, endMillis);
-      if (claimMillis.isPresent()) {
-        throw point
-            .getArchive(incompleteGroup)
-            .describeGap(
-                timeMillis,
-                "that group may have claimed slots %s while group %s did not answer; the latest earlier time that excludes this is %s"
-                    .formatted(owned, owner, Instant.ofEpochMilli(claimMillis.getAsLong())));
+      if (!owned.isEmpty() && (later == null || !excludesClaim(later, ownership, owned))) {
+        var earliest = Collections.min(endMillisByGroup.entrySet(), Map.Entry.comparingByValue());
+        throw new AdminException(
+            "the archive of group %s does not cover %s: it ends at %s, and that group may have claimed slots %s of group %s since; if no claim-slots did so before the time, pass --no-claims-by %s"
+                .formatted(
+                    earliest.getKey(),
+                    Instant.ofEpochMilli(timeMillis),
+                    Instant.ofEpochMilli(earliest.getValue()),
+                    owned,
+                    owner,
+                    endMillisByGroup.keySet().stream()
+                        .map(GroupId::toString)
+                        .collect(Collectors.joining(","))));
       }
     }
   }
 
-  /**
-   * Returns the time from {@code endMillis} on after which {@code slots} may have been claimed, if
-   * that precedes {@link #timeMillis}.
-   */
-  private OptionalLong findEarliestClaimMillis(
-      GroupId owner, SlotOwnership ownership, SlotSet slots, long endMillis) throws IOException {
-    GroupArchive archive = point.getArchive(owner);
-    GroupBackup backup = point.getBackup(owner);
-    LogIndex index = backup.position().index();
-    // An outage counts even if only its last part follows endMillis.
-    long startMillis = endMillis - MIN_OUTAGE_MILLIS;
-    if (Math.abs(backup.timeMillis() - endMillis) < MIN_OUTAGE_MILLIS) {
-      // The owner answered for its backup, before which the archive need not have frames.
-      startMillis = backup.timeMillis();
-    }
-    OptionalLong outageMillis =
-        archive.findOutageMillis(index, startMillis, timeMillis, MIN_OUTAGE_MILLIS);
-    if (outageMillis.isPresent()) {
-      return OptionalLong.of(Math.max(endMillis, outageMillis.getAsLong()));
-    }
-    // In a partition, the owner can answer the archiver. It logs the claim at the resolution.
-    for (OwnershipEvent event : archive.readOwnershipEvents(index)) {
-      if (event.timeMillis() > timeMillis && showsClaim(ownership, event.ownership(), slots)) {
-        boolean followsLaterOutage =
-            archive
-                .findOutageMillis(index, timeMillis, event.timeMillis(), MIN_OUTAGE_MILLIS)
-                .isPresent();
-        return followsLaterOutage ? OptionalLong.empty() : OptionalLong.of(endMillis);
+  /** Returns up to when each group other than {@code owners} is archived without a gap. */
+  private Map<GroupId, Long> findArchiveEnds(List<GroupId> owners) throws IOException {
+    Map<GroupId, Long> endMillisByGroup = new TreeMap<>();
+    for (GroupBackup backup : point.manifest().groups()) {
+      if (!owners.contains(backup.group())) {
+        long endMillis =
+            point
+                .getArchive(backup.group())
+                .findContinuousEndMillis(backup.position().index(), timeMillis);
+        endMillisByGroup.put(backup.group(), Math.max(backup.timeMillis(), endMillis));
       }
     }
-    return OptionalLong.empty();
+    // The manifest of the point lacks the added groups that have no archived slots.
+    BackupManifest stored;
+    try (BackupRepository repository = BackupRepository.openForReading(point.backups())) {
+      stored = repository.readManifest(point.backupName());
+    }
+    for (GroupArchive archive : point.listAddedArchives(stored)) {
+      endMillisByGroup.put(
+          archive.group(), archive.findContinuousEndMillis(LogIndex.ZERO, timeMillis));
+    }
+    // An added group has no archive if the archiver's group-changes lacks it.
+    for (GroupId owner : owners) {
+      point.getArchive(owner).listClaimants(point.getBackup(owner).position().index()).stream()
+          .filter(claimant -> claimant.value() >= stored.layout().getGroupIdLimit())
+          .forEach(claimant ->
+              endMillisByGroup.putIfAbsent(claimant, stored.startedAt().toEpochMilli()));
+    }
+    endMillisByGroup.keySet().removeAll(owners);
+    return endMillisByGroup;
   }
 
   private static boolean excludesClaim(BackupManifest later, SlotOwnership earlier, SlotSet slots) {

@@ -23,6 +23,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.DisputeRow;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.ReportedDisputeRow;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.TokenPolicy;
@@ -42,6 +43,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -228,6 +230,13 @@ final class ArchivedCluster implements AutoCloseable {
             keyspace.setOwnership(ownership, slots);
             DisputeRow.createRow(slots, ownership).writeRow(keyspace);
           });
+    }
+
+    /** Commits the report that {@code claimant} owns {@code slots} too. */
+    Group logClaimant(GroupId claimant, SlotSet slots, double seconds) throws IOException {
+      commitEntry(
+          seconds, keyspace -> ReportedDisputeRow.writeRow(keyspace, Map.of(claimant, slots)));
+      return this;
     }
 
     private RocksStateStore createStore() throws IOException {

@@ -167,32 +167,32 @@ class MovedSlotsRestoreTest {
   @ValueSource(ints = {4, 10})
   void volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex(int archiveEndSeconds)
       throws IOException {
-    assertVolumesAreRestoredToOneIndex(archiveEndSeconds, 3, 4, 5, 6, 7, 10);
+    assertVolumesAreRestoredToOneIndex(archiveEndSeconds, new GroupId(2));
   }
 
   @Test
   void aTimeIsRestoredAfterAnArchiverPause() throws IOException {
-    assertVolumesAreRestoredToOneIndex(/* archiveEndSeconds= */ 10, 10);
+    assertVolumesAreRestoredToOneIndex(/* archiveEndSeconds= */ 10);
   }
 
   @Test
   @ExpectedToFail(
-      value = "A pause in the owners' archives may be an outage in which group 2 claimed slots",
+      value = "Only --no-claims-by excludes a claim by group 2 after the end of its archive",
       withExceptions = AdminException.class)
   void aTimeIsRestoredAfterAnArchiverPauseBeyondTheArchiveOfAGroupWithoutSlots()
       throws IOException {
-    assertVolumesAreRestoredToOneIndex(/* archiveEndSeconds= */ 4, 10);
+    assertVolumesAreRestoredToOneIndex(/* archiveEndSeconds= */ 4);
   }
 
-  private void assertVolumesAreRestoredToOneIndex(
-      int archiveEndSeconds, double... ownerFrameSeconds) throws IOException {
+  private void assertVolumesAreRestoredToOneIndex(int archiveEndSeconds, GroupId... nonClaimants)
+      throws IOException {
     Path outdatedCopy = directory.resolve("copy");
     Directories.copyTree(backups, outdatedCopy);
-    cluster.getGroup(0).archiveAt(ownerFrameSeconds);
-    cluster.getGroup(1).archiveAt(ownerFrameSeconds);
+    cluster.getGroup(0).archiveAt(10);
+    cluster.getGroup(1).archiveAt(10);
     cluster.getGroup(2).commitEmptyEntry().archiveAt(3, archiveEndSeconds);
     try (PortRange unusedPorts = PortRange.reserve(64)) {
-      ClusterConfig config = restoreConfig(unusedPorts.getBasePort());
+      ClusterConfig config = restoreConfig(unusedPorts.getBasePort(), nonClaimants);
 
       assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
           .hasMessageContaining("the archive of group 2");
@@ -277,9 +277,10 @@ class MovedSlotsRestoreTest {
     }
   }
 
-  private ClusterConfig restoreConfig(int basePort) throws IOException {
+  private ClusterConfig restoreConfig(int basePort, GroupId... nonClaimants) throws IOException {
     return ClusterRestore.restoreCluster(
-            RestorePoint.select(backups, ArchivedCluster.toInstant(7)),
+            RestorePoint.select(backups, ArchivedCluster.toInstant(7))
+                .withNonClaimants(List.of(nonClaimants)),
             directory.resolve("restored"),
             new ClusterRestore.Options(null, null, basePort, false, 1, _ -> {}))
         .config();

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores slots of group 1 to times after second 2, at which the archive of group 0 ends. */
 class UnarchivedClaimCheckTest {
@@ -52,8 +51,8 @@ class UnarchivedClaimCheckTest {
     assertRefused(7);
     assertRefused(11);
     assertThatThrownBy(() -> selectPoint(7).alignToOwners(SlotSet.ALL, List.of(OWNER)))
-        .hasMessageEndingWith(ArchivedCluster.toInstant(4).toString());
-    assertAccepted(4);
+        .hasMessageContaining("it ends at " + ArchivedCluster.toInstant(1.999));
+    assertAccepted(1.999);
   }
 
   @Test
@@ -84,7 +83,7 @@ class UnarchivedClaimCheckTest {
   }
 
   @Test
-  void acceptsOnlyTheTimesBeforeTheOutageInWhichTheSlotsWereClaimed() throws IOException {
+  void acceptsATimeBeforeAnUnarchivedClaimOnlyWithTheOperatorsAssertion() throws IOException {
     owner.archiveAt(10);
     yieldSlots(11);
     claimant.setOwnership(claimant.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, null), 12);
@@ -92,7 +91,13 @@ class UnarchivedClaimCheckTest {
     Directories.deleteTree(claimant.archive.getDirectory());
 
     assertRefused(7);
-    assertAccepted(3.5);
+    assertRefused(3.5);
+    assertThat(
+            selectPoint(3.5)
+                .withNonClaimants(List.of(CLAIMANT))
+                .alignToOwners(SLOTS)
+                .findOwners(SLOTS))
+        .containsExactly(OWNER);
   }
 
   @Test
@@ -104,15 +109,30 @@ class UnarchivedClaimCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/time-restore-misses-unarchived-claim.md",
-      withExceptions = AssertionError.class)
   void refusesAnOwnerThatHasNotLearnedOfAClaimInAPartition() throws IOException {
     claimant.setOwnership(claimant.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, null), 5);
     Directories.deleteTree(claimant.archive.getDirectory());
     owner.archiveAt(5, 6, 7, 8);
 
     assertRefused(7);
+  }
+
+  @Test
+  void refusesATimeBeyondTheArchiveOfAnAddedGroupWithoutSlots() throws IOException {
+    cluster.addGroup().archiveAt(3);
+
+    assertThatThrownBy(
+            () -> selectPoint(3.5).withNonClaimants(List.of(CLAIMANT)).alignToOwners(SLOTS))
+        .hasMessageEndingWith("--no-claims-by 2");
+  }
+
+  @Test
+  void refusesATimeIfTheOwnerNamesAClaimantWithoutAnArchive() throws IOException {
+    claimant.archiveAt(10);
+    owner.logClaimant(new GroupId(2), SLOTS, 9).archiveAt(10);
+
+    assertThatThrownBy(() -> selectPoint(7).alignToOwners(SLOTS))
+        .hasMessageEndingWith("--no-claims-by 2");
   }
 
   private void yieldSlots(double seconds) throws IOException {

@@ -4,6 +4,8 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.records.store.EntryPayload;
 import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
@@ -12,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row with this group's slots that other groups have reported as their own. Earlier builds
@@ -23,7 +26,15 @@ public final class ReportedDisputeRow {
   private ReportedDisputeRow() {}
 
   static Map<GroupId, SlotSet> readRow(RowReader rows) {
-    byte[] row = rows.getValue(KEY);
+    return decodeRow(rows.getValue(KEY));
+  }
+
+  /** Returns the disputes that {@code entry} writes, by the other owner. */
+  public static Map<GroupId, SlotSet> findDisputes(LogEntry entry) {
+    return decodeRow(EntryPayload.findValue(entry, KEY));
+  }
+
+  private static Map<GroupId, SlotSet> decodeRow(byte @Nullable [] row) {
     Map<GroupId, SlotSet> slotsByGroup = new TreeMap<>();
     if (row != null) {
       Decoder.decode(ByteBuffer.wrap(row), in -> in.readList(ReportedDisputeRow::readEntry))
