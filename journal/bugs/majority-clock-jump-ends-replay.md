@@ -15,4 +15,13 @@ A majority that is steadily wrong is the group's clock, and is not detected.
 **Open.** A time between the correction and the archiver's next backup is refused if writes lie in the jump. An hour without frames and then a wrong step back leaves the same archive as a jump ahead and its correction,
 but needs another result. To tell them apart, frames would need the archiver's monotonic clock. `aTimeThatTheClockJumpedOverIsRestoredAfterTheCorrection` is expected to fail.
 
+**Failed attempts.** Two prototypes kept the entries behind the boundary, and applied them when the clock returned to before the time. Both ran on the archives of `ArchiveReplayTest` and three further ones.
+
+| The step back counts as a correction if | The jump is restored | Wrong result |
+| --- | --- | --- |
+| It is no larger than the forward step | Yes | After an hour without frames and a wrong step back, second 7 had a write of second 3,603. |
+| Also the next backup started before the time that the clock jumped to | Only once that backup exists | The same, if the archiver's clock is set back with the group's |
+
+Each replaces a refusal of the times until one backup by a possible wrong result, so neither was kept.
+
 **Tests.** `ArchiveReplayTest`, and `RestoreCompletenessTest.laterTimesAreRestoredAfterTheClocksOfAnIdleGroupAreSetBack`.

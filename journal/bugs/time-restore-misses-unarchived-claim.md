@@ -7,14 +7,19 @@ and undid two writes that were acknowledged 2 s before the time.
 
 **Cause.** A restore checked only the archive of the supposed owner. A move is in that archive, but a claim only in the claimant's, which had ended.
 
-**Fix.** `UnarchivedClaimCheck` finds where the other groups' archives end or have a gap. A claim needs an owner that does not answer, so it refuses a time after a later pause of 2 s in the owner's archive.
-It also refuses if the owner later logs a claim that no pause explains. A later backup whose epochs show no claim overrides both.
+**First attempt.** A claim needs an owner that does not answer, so a time was refused only after a pause of 2 s in the owner's archive. On real processes, a partition with the archiver on the owner's side left no pause,
+and `export --time` exited with 0 and the outdated value. A mere pause of the archiver caused a refusal that only a new backup could lift.
 
-**Rejected.** Requiring every archive to reach the time. No group could then be restored to a time after the loss of another.
+**Fix.** The files of that partition equal those of a cluster in which the other group is only down. `UnarchivedClaimCheck` therefore refuses every time beyond the end or a gap of another group's archive, unless a later backup shows no claim.
+`--no-claims-by` lets the operator exclude a claim, so a group can still be restored after the loss of another, or after a pause of the archiver.
 
-**Cost.** The last segment of every other group is read. While one archive is incomplete, an interruption of the archiver looks like an outage, and later times are refused until the next backup.
+The check also covers the groups that were added after the backup. One that the archiver's `group-changes` lacked gave the outdated value on real processes too. The archiver now copies the former owner's entry about the dispute to `INDEX.claimants`, which names that group.
 
-**Open.** In a partition, the archiver may reach the old owner and not the claimant. No file shows the claim until the resolution, and until then the old owner's rows are restored.
+**Rejected.** Exempting groups without slots. On real processes, such a group claimed slots while the archiver was stopped, and then stopped too. With that group exempted, the export exited with 0 and the outdated value.
 
-**Tests.** `UnarchivedClaimCheckTest`. `MovedSlotsRestoreTest.volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex` now writes a frame each second, since its pause of 8 s counts as an outage.
-`aTimeIsRestoredAfterAnArchiverPauseBeyondTheArchiveOfAGroupWithoutSlots`, expected to fail, keeps that pause and shows the cost.
+**Cost.** The last segment of every other group is read. While any group's archive is incomplete, later times need `--no-claims-by` until the next backup.
+
+**Open.** If the archiver's `group-changes` lacks the claimant, and the former owner has not logged the dispute, no file shows the claim, and the former owner's rows are restored. The owner logs it only in group format 5, and once it reaches the claimant.
+
+**Tests.** `UnarchivedClaimCheckTest`, in which `refusesATimeAfterAClaimByAGroupThatNoFileNames` is expected to fail. `MovedSlotsRestoreTest.volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex` restores a time after a pause with the option.
+`aTimeIsRestoredAfterAnArchiverPauseBeyondTheArchiveOfAGroupWithoutSlots`, expected to fail, omits it and shows the cost.

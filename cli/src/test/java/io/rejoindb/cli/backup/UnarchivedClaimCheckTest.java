@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores slots of group 1 to times after second 2, at which the archive of group 0 ends. */
 class UnarchivedClaimCheckTest {
@@ -133,6 +134,20 @@ class UnarchivedClaimCheckTest {
 
     assertThatThrownBy(() -> selectPoint(7).alignToOwners(SLOTS))
         .hasMessageEndingWith("--no-claims-by 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/time-restore-misses-unarchived-claim.md",
+      withExceptions = AssertionError.class)
+  void refusesATimeAfterAClaimByAGroupThatNoFileNames() throws IOException {
+    ArchivedCluster.Group added = cluster.addGroup();
+    added.setOwnership(added.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, null), 5);
+    Directories.deleteTree(added.archive.getDirectory());
+    claimant.archiveAt(8);
+    owner.archiveAt(8);
+
+    assertThatThrownBy(() -> selectPoint(7).alignToOwners(SLOTS)).hasMessageContaining("claimed");
   }
 
   private void yieldSlots(double seconds) throws IOException {
