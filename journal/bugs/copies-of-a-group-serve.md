@@ -24,6 +24,19 @@ Telling them apart needs state that a copy cannot carry, such as a hardware coun
 3. Refuted for a cluster of several groups, since a declaration is visible damage. The recovery now waits for the other groups, and refuses if their watermark is later.
    It holds for a single group, and while the serving side has committed nothing that the reachable neighbors know of.
 
+**An attempt with inode numbers** ran on real processes, and was removed. A volume recorded the inode number of `identity-a`. If that differed at a start, it kept its log but gave up its generations.
+A group of three without a witness or neighbor was killed, and started again:
+
+| All volumes | Without the check | With it |
+| --- | --- | --- |
+| Replaced by older copies from `cp -a` | Serves the old value | Refuses |
+| Moved with `cp -a` while stopped, so that nothing is lost | Serves the latest value | Refuses, as after a lost majority |
+| Overwritten by older copies, which keeps the inode numbers | Not run | Serves the old value |
+
+So it detects one kind of copy, and takes a complete move for damage. A block-level snapshot keeps the inode numbers too.
+Of 30 fault tests that were run, both cases of `MisplacedVolumesTest` failed: with two recent copies and three intact volumes, of which one or two were misplaced, the group no longer recovered.
+This shows that this design fails, not that every use of inode numbers does.
+
 **What is done.** A witness and other groups' watermarks veto an older log whenever they are reachable, and are awaited if a member is damaged. The Java client notices a rollback of what it has seen.
 A snapshot [no longer replaces](snapshot-replaces-committed-entries.md) the data of an original that returns.
 
