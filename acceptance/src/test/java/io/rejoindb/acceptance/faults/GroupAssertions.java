@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.RespConnection;
+import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.LeaderMover;
+import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
@@ -85,6 +87,24 @@ final class GroupAssertions {
         .filter(responder -> responder.name().equals(member))
         .map(GroupView.Responder::core)
         .findFirst();
+  }
+
+  /**
+   * Returns the first answer of the safe-to-stop probe of {@code member} to match {@code regex}.
+   */
+  static String waitForStopProbe(LocalCluster cluster, MemberName member, String regex)
+      throws IOException {
+    HttpTransport transport = new HttpTransport(cluster.getConfig());
+    var probe =
+        new HttpTransport.Request(Endpoints.SAFE_TO_STOP_PROBE, null, null, LocalCluster.TIMEOUT);
+    Poller poller = new Poller(LocalCluster.TIMEOUT, _ -> {});
+    while (true) {
+      String answer = transport.send(member, cluster.getProcess(member).getAddress(), probe).body();
+      if (answer.matches(regex)) {
+        return answer;
+      }
+      poller.waitFor("the answer '" + regex + "' instead of '" + answer + "'");
+    }
   }
 
   static void moveLeaderTo(LocalCluster cluster, MemberName member) {

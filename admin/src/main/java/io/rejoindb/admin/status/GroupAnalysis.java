@@ -57,7 +57,7 @@ public final class GroupAnalysis {
   }
 
   private GroupStatus analyzeWithLeader(GroupView.Responder leader) {
-    int spareCount = StopSafety.countSpareVoters(leader.core(), Set.of());
+    int spareCount = StopSafety.countSpareVoters(leader.core(), Set.copyOf(view.listFullDisks()));
     int fullSpareCount = Quorum.countSpareVoters(view.findMembership().orElseThrow(), _ -> true);
     List<String> wrongClocks = ClockSkew.describeWrongClocks(members);
     boolean available = !view.getOwnership().needsConfirmation();
@@ -66,7 +66,7 @@ public final class GroupAnalysis {
             && members.stream().allMatch(member -> member.state().isProvenVoter())
             && spareCount == fullSpareCount
             && wrongClocks.isEmpty()
-            && listFullDisks().isEmpty();
+            && view.listFullDisks().isEmpty();
     Explanation explanation =
         addFullDisks(
             addWrongClocks(
@@ -176,7 +176,7 @@ public final class GroupAnalysis {
 
   /** A full disk replaces any other advice: its member may have no core to report a volume. */
   private Explanation addFullDisks(Explanation explanation) {
-    List<MemberName> names = listFullDisks();
+    List<MemberName> names = view.listFullDisks();
     return names.isEmpty()
         ? explanation
         : new Explanation(
@@ -185,13 +185,6 @@ public final class GroupAnalysis {
                 + StatusText.formatNames(names)
                 + ".",
             "Free space on those volumes, or enlarge them. No restart is needed.");
-  }
-
-  private List<MemberName> listFullDisks() {
-    return members.stream()
-        .map(MemberStatus::name)
-        .filter(name -> view.getObservation(name).isDiskFull())
-        .toList();
   }
 
   /** Returns the obstacle of the data member with the best log that has one of its own. */

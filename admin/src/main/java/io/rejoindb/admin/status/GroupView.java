@@ -178,6 +178,14 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .orElseGet(() -> Observation.ofUnknownAddress(name));
   }
 
+  /** Returns the members whose processes report a full disk. */
+  List<MemberName> listFullDisks() {
+    return getSeats().stream()
+        .map(Seat::name)
+        .filter(name -> getObservation(name).isDiskFull())
+        .toList();
+  }
+
   /** Returns the process that has the seat's generation, if it answered. */
   public Optional<Responder> findOccupant(Seat seat) {
     return getResponders().stream()

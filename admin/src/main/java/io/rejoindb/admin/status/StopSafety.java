@@ -23,13 +23,21 @@ public record StopSafety(boolean safe, String reason) {
     return new StopSafety(false, "group " + group + " has no serving leader");
   }
 
-  /** Evaluates stopping all of {@code names} at once. */
-  public static StopSafety evaluate(GroupId group, ReplicaStatus leader, Set<MemberName> names) {
+  /**
+   * Evaluates stopping all of {@code names} at once.
+   *
+   * @param fullDiskNames the members that report a full disk, which {@code leader} counts as
+   *     responsive until their storage timeout
+   */
+  public static StopSafety evaluate(
+      GroupId group, ReplicaStatus leader, List<MemberName> fullDiskNames, Set<MemberName> names) {
     if (!leader.serving()) {
       return ofUnavailableGroup(group);
     }
-    int presentCount = countSpareVoters(leader, Set.of());
-    int remainingCount = countSpareVoters(leader, names);
+    Set<MemberName> excluded = new HashSet<>(fullDiskNames);
+    int presentCount = countSpareVoters(leader, excluded);
+    excluded.addAll(names);
+    int remainingCount = countSpareVoters(leader, excluded);
     // A group of three never has two spare voters, so it may use its only one.
     int dataMajority = Quorum.getDataMajority(requireNonNull(leader.membership()).membership());
     int reserveCount = Math.min(1, dataMajority - 2);
@@ -49,7 +57,8 @@ public record StopSafety(boolean safe, String reason) {
         views.stream()
             .map(view ->
                 view.findLeader()
-                    .map(leader -> evaluate(view.group(), leader.core(), names))
+                    .map(leader ->
+                        evaluate(view.group(), leader.core(), view.listFullDisks(), names))
                     .orElseGet(() -> ofUnavailableGroup(view.group())))
             .toList();
     return results.stream()

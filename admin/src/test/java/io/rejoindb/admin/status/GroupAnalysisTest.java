@@ -336,6 +336,18 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void aResponsiveVoterWithAFullDiskIsNoSpare() {
+    assertThat(checkStop("orders-0-1").safe()).isTrue();
+    int spareVoterCount = getStatus().spareVoterCount();
+
+    cluster.getProcess("orders-0-2").state = ProcessStatus.State.DISK_FULL;
+
+    assertThat(checkStop("orders-0-1").safe()).isFalse();
+    assertThat(checkStop("orders-0-2").safe()).isTrue();
+    assertThat(getStatus().spareVoterCount()).isEqualTo(spareVoterCount - 1);
+  }
+
+  @Test
   void refusesToJudgeStoppingAnUnknownName() {
     assertThatThrownBy(() -> checkStop("orders-0-9"))
         .isInstanceOf(AdminException.class)
