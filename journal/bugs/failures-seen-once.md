@@ -33,6 +33,9 @@ Whether this was the failure that was seen is unknown: it takes far less than a 
 Every failure was [overload](../overload.md): the loop kept more in flight than the group answers within the queue's limit or the timeout. That probably explains the first runs too. Nothing was changed.
 In the last row most writes timed out instead of being refused early, and only 2 a second succeeded.
 
+That part is reproducible. With peer links of 16 MiB/s and a timeout of 8 s, 17 of 32 concurrent writes of 8 MiB timed out, 7 of them with an unknown outcome, and none failed early.
+The client detects an overload only in a growing backlog of at least 64 calls, whatever their size. No fix was tried. `PromiseConflictsTest.largeWritesAreRefusedInAnOverloadBeforeTheirTimeout` is expected to fail.
+
 ## Needless elections in bulk loads
 
 Earlier loads had 16 to 1,000 [needless elections](../needless-elections.md). `benchmarks/bulk-load.py` ran three times with each setting, on 4 vCPUs.

@@ -3,10 +3,12 @@ package io.rejoindb.acceptance.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.ClockFaults;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.acceptance.fixture.PipelinedWriters;
+import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.acceptance.fixture.SyncFaults;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.Poller;
@@ -18,6 +20,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
@@ -202,6 +205,45 @@ class EarlierBuildTest {
           .as("the group serves without the second increment")
           .isFalse();
       Thread.sleep(200);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader of 0.1.0 trusts its own clock",
+      withExceptions = AssertionError.class)
+  void wrongClockOfAnEarlierLeaderExpiresNoKeyDuringAnUpgrade() throws Exception {
+    launcherLink = clusters.createDirectory().resolve("rejoindb");
+    selectLauncher(earlierLauncher);
+    ClockFaults faults = new ClockFaults(clusters.createDirectory(), new Launcher(launcherLink));
+    LocalCluster cluster = startCluster(faults.getLauncher(), 1);
+    List<MemberName> names = cluster.getLocalNames();
+    selectLauncher(Cli.getLauncher().script());
+    for (MemberName name : names.subList(1, 3)) {
+      cluster.getProcess(name).stop();
+      cluster.start(name);
+      cluster.waitUntilHealthy();
+    }
+    callAsLeader(cluster, names.getFirst(), "SET", "order", "v", "EX", "1800");
+
+    faults.setSkew(names.getFirst(), Duration.ofHours(1));
+
+    assertThat(callAsLeader(cluster, names.getFirst(), "GET", "order")).isEqualTo(Reply.bulk("v"));
+  }
+
+  /** Makes {@code name} the leader, and repeats that and the request after an error reply. */
+  private static Reply callAsLeader(LocalCluster cluster, MemberName name, String... arguments)
+      throws IOException {
+    Poller poller = new Poller(LocalCluster.TIMEOUT, _ -> {});
+    while (true) {
+      new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, poller);
+      try (RespConnection connection = new RespConnection(cluster.getProcess(name).getAddress())) {
+        Reply reply = connection.call(arguments);
+        if (!(reply instanceof Reply.SimpleError)) {
+          return reply;
+        }
+        poller.waitFor("another reply than " + reply);
+      }
     }
   }
 

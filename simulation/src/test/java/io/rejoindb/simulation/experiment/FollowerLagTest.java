@@ -76,6 +76,26 @@ class FollowerLagTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Commits follow the rate of a learner that copies the log",
+      withExceptions = AssertionError.class)
+  void keepsWriteLatencyWithin50MillisecondsWhileALearnerCopiesTheLog() {
+    // A closed loop with fewer writes per second has a mean latency above 50 ms.
+    int minWriteCount = CONCURRENCY * 20;
+    healthy.script().cutPower("E");
+    if (runSaturatingLoad(SECOND / 8) < minWriteCount) {
+      throw new IllegalStateException("writes are slow without a learner");
+    }
+    healthy.script().restart("E");
+    limitBandwidth("E", 4 * MIN_BYTES_PER_SECOND);
+    loop.runFor(SECOND);
+
+    runSaturatingLoad(2 * SECOND);
+
+    assertThat(runSaturatingLoad(SECOND)).isGreaterThanOrEqualTo(minWriteCount);
+  }
+
+  @Test
   void ignoresWitnessWithSlowDisk() {
     int healthyWriteCount = runSaturatingLoad(SECOND);
     healthy.script().listProcesses("W").getFirst().setDiskHung(true);
