@@ -158,3 +158,12 @@ A correct scrubber repeats a pass if the disk is full or the group loses its lea
 | The same page, "a refused write stops those behind it" | One exception is left | A [stalled pipeline of redis-py](bugs/redis-py-asyncio-doubles-when-slot-returns.md) can get a hole. |
 
 The linked pages record the attempts at the fixes in the last column. The others were not tried.
+
+## `ClientLibrary` and the watermark's test
+
+A second reader who wrote neither change read the edits from ad7e6fde to da9be6f9.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `ClientLibrary` | A command with short timeouts, a second Jedis with a periodic refresh, and parameters for the scripts' names | As strict. The short timeouts are exactly the settings of ad7e6fde: 1 s and 4 s for Jedis, 2 s and 3 s for ioredis, and 2 s without `reinitialize_steps` for redis-py. Every former caller still runs them, and `JEDIS` has no refresh. The checks for installed libraries are the same. |
+| `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites` | Its setup also waits until the client has a watermark. The assertion became a method. | As strict. The wait ends before the server becomes silent and raises its commit index, so only a later refresh can satisfy the assertion. The 100 writes, their sizes and the deadline are unchanged. |
