@@ -16,4 +16,4 @@ The dispute now also outlasts a forced recovery that loses the import. A resolut
 
 **Cost.** `slot-claims` keeps released ranges, in the same format. After a lost import, the returned group needs `--resolve-disputes` to serve its old rows.
 
-**Tests.** `ReleasedClaimTest`, `StoredClaimsTest.storesAndSpreadsAReleasedClaim`.
+**Tests.** `ReleasedClaimTest`, `StoredClaimsTest.storesAndSpreadsAReleasedClaim`. Without the target's check, the move in `ReleasedClaimTest.targetRefusesAnImportOfSlotsThatTheClaimantHasReleased` was accepted.

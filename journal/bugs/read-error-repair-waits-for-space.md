@@ -17,4 +17,4 @@
 
 **Test.** `ReadErrorRepairTest`.
 
-**Related advice.** During such a repair, `force-recover` told the operator to start the last intact copy on an empty volume. It now advises a restart on the same volume first. No test checks that text.
+**Related advice.** During such a repair, `force-recover` told the operator to start the last intact copy on an empty volume. It now advises a restart on the same volume first. `ClosedStoreAdviceTest` checks that, and failed with the former text.

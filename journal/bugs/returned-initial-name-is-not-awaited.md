@@ -11,4 +11,4 @@ They recovered the old membership and lost an acknowledged write, although every
 
 **Cost.** Each report carries these names. A recovery with a damaged member now also waits for a retired initial name that is still in a file, until it is removed, as the runbook prescribes. `status` says so.
 
-**Test.** `AddressBookTest.listsOnlyTheGroupsDataMembersOfTheFile`.
+**Tests.** `AddressBookTest.listsOnlyTheGroupsDataMembersOfTheFile`, and `MemberReplacerTest.waitsUntilTheMembersOfASingleGroupListAReturningInitialName`, in which the former command did not wait.

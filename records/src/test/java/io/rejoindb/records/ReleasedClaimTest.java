@@ -43,6 +43,20 @@ class ReleasedClaimTest {
   }
 
   @Test
+  void targetRefusesAnImportOfSlotsThatTheClaimantHasReleased() {
+    claimant.moveSlots(SLOTS, target);
+    cluster.isolateGroups();
+    lost.receivesReleaseHints = false;
+    publishHints(claimant);
+
+    RequestResult result = lost.startMove(SLOTS, secondTarget);
+
+    assertThat(result.accepted()).as(result.detail()).isFalse();
+    assertThat(result.detail()).contains("group 1 owns slots " + SLOTS + " too");
+    assertThat(secondTarget.getOwnership().moves()).isEmpty();
+  }
+
+  @Test
   void resolutionExceedsTheReleaseOfALostSource() {
     claimant.moveSlots(SLOTS, target);
     publishHints(claimant);

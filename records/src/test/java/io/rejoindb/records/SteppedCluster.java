@@ -82,6 +82,9 @@ final class SteppedCluster {
     /** The limit in an outdated configuration, or 0 for the current one. */
     int configuredGroupIdLimit;
 
+    /** Whether gossip delivers other groups' release hints to this group. */
+    boolean receivesReleaseHints = true;
+
     Group(int number) {
       id = new GroupId(number);
       initialSlots = number == 0 ? SlotSet.ALL.ranges() : List.of();
@@ -182,7 +185,9 @@ final class SteppedCluster {
 
     @Override
     public List<SlotClaim> listReleaseHints() {
-      return releaseHintsByGroup.values().stream().flatMap(List::stream).toList();
+      return receivesReleaseHints
+          ? releaseHintsByGroup.values().stream().flatMap(List::stream).toList()
+          : List.of();
     }
 
     /** Spreads the owned and released ranges as gossip would. They stay until the next call. */

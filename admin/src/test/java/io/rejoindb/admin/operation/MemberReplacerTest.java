@@ -45,25 +45,44 @@ class MemberReplacerTest {
   void waitsUntilTheMembersOfASingleGroupListTheNewName() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.startUnlistedProcess(NEW_NAME);
+
+    assertReplacementWaitsForAddressFiles(cluster, OLD_NAME, NEW_NAME);
+  }
+
+  @Test
+  void waitsUntilTheMembersOfASingleGroupListAReturningInitialName() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.startUnlistedProcess(NEW_NAME);
+    new MemberReplacer(cluster.client)
+        .replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
+    cluster.getProcess(OLD_NAME.value()).wipe();
+    cluster.sentActions.clear();
+
+    assertReplacementWaitsForAddressFiles(cluster, NEW_NAME, OLD_NAME);
+  }
+
+  private static void assertReplacementWaitsForAddressFiles(
+      FakeCluster cluster, MemberName predecessor, MemberName successor) {
     for (FakeProcess process : cluster.getProcesses(GROUP)) {
       process.configuration =
           new ProcessConfiguration(
               GroupFormat.LATEST, cluster.config.getLayout().getDimensions(), 1, null, null);
-      process.addedMembers = process.name.equals(OLD_NAME) ? List.of() : List.of(NEW_NAME);
+      process.addedMembers = process.name.equals(predecessor) ? List.of() : List.of(successor);
     }
     FakeProcess outdated = cluster.getProcess("orders-0-3");
     outdated.addedMembers = List.of();
     MemberReplacer replacer = new MemberReplacer(cluster.client);
 
     assertThatThrownBy(() ->
-            replacer.replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ZERO)))
-        .hasMessageContaining("the address files of orders-0-3 to list orders-0-5");
+            replacer.replaceMember(predecessor, successor, FakeCluster.createPoller(Duration.ZERO)))
+        .hasMessageContaining("the address files of orders-0-3 to list " + successor);
     assertThat(cluster.sentActions).isEmpty();
 
-    outdated.addedMembers = List.of(NEW_NAME);
-    replacer.replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
+    outdated.addedMembers = List.of(successor);
+    replacer.replaceMember(
+        predecessor, successor, FakeCluster.createPoller(Duration.ofSeconds(20)));
 
-    assertThat(cluster.client.getGroupStatus(GROUP).isProvenVoter(NEW_NAME)).isTrue();
+    assertThat(cluster.client.getGroupStatus(GROUP).isProvenVoter(successor)).isTrue();
   }
 
   @Test

@@ -67,7 +67,7 @@ final class SmallDiskScenarios {
   }
 
   /** Cuts the power of each of {@code names} once it has no store, and then that of the others. */
-  private static void cutPowerAfterDiscarding(Script script, String names) {
+  static void cutPowerAfterDiscarding(Script script, String names) {
     isolateUntilCompaction(script, names);
     script.cutPower(names);
     script.heal();
