@@ -19,12 +19,14 @@ class FeedRecoveryTest {
   private final Group source = cluster.groups.get(0);
   private final Group target = cluster.groups.get(1);
   private final int emptyEntryCount = target.replica.log.size();
+  private final int writeEntryCount;
   private final int importEntryCount;
   private final String sourceCursor;
   private final String handoffCursor;
 
   FeedRecoveryTest() {
     source.call("SET {t} value");
+    writeEntryCount = source.replica.log.size();
     String startCursor = cluster.readBatch(source, "NOW").cursor();
     cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
     importEntryCount = target.replica.log.size();
@@ -87,6 +89,24 @@ class FeedRecoveryTest {
                 cluster.readBatch(
                     target, cluster.readBatch(target, release.targetCursor()).cursor())))
         .isEqualTo(new Change.Acquire(SLOTS.toBits(), release.epoch()));
+  }
+
+  @Test
+  void recoveredSourceStartsNoStreamBeforeItsConfirmationCommits() {
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    cluster.isolateGroups(source);
+    source.forceRecover(writeEntryCount);
+    source.replica.isCommitHeld = true;
+    cluster.isolateGroups();
+    assertThat(source.call("GET {t}")).contains("MOVED");
+
+    assertThat(TestConnection.format(cluster.callFeed(source, "NOW COPY 0")))
+        .contains("NOTAPPLIED");
+
+    source.replica.releaseAll();
+    var acquire = (Change.Acquire) getFirstChange(cluster.readBatch(source, "NOW COPY 0"));
+    assertThat(acquire.slots().intersects(SLOTS.toBits())).isFalse();
   }
 
   private void recoverTarget(int entryCount) {

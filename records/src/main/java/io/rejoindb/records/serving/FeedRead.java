@@ -16,10 +16,12 @@ import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.store.GroupState;
+import io.rejoindb.records.store.OwnershipRows;
 import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.feed.ChangeBatch;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -207,12 +209,18 @@ final class FeedRead {
     return request.isAbandoned() ? 0 : arguments.blockNanos() - (loop.getNanos() - startNanos);
   }
 
-  /** Runs {@code step} on a snapshot that has applied {@code minIndex}, within the session. */
+  /**
+   * Runs {@code step} on a snapshot that has applied {@code minIndex}, within the session. The
+   * router admits a request once the confirmation of the slots is proposed, and resubmits it if the
+   * snapshot still has the unconfirmed ones.
+   */
   private void readSnapshot(LogIndex minIndex, Consumer<RowView> step) {
     Runnable read =
         () -> {
           try (RowView snapshot = context.store().tryOpenSnapshot()) {
-            if (snapshot == null || context.applySignal().isClosed()) {
+            if (snapshot == null
+                || context.applySignal().isClosed()
+                || OwnershipRows.readOwnership(snapshot, List.of()).needsConfirmation()) {
               finish(Request.Outcome.NOT_LEADER);
             } else {
               step.accept(snapshot);
