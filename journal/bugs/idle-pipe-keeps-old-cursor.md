@@ -6,4 +6,4 @@
 - **Fix:** when a group leaves the cursor, the command saves the cursor at once, followed by the lines that are not known to be handled. The next run prints them first.
   The cursor alone would lose lines in the consumer's buffer, and an extra line to cause a read would change the output.
 - **Cost:** until the consumer reads again, the cursor file (mode 0600) holds record data, and earlier builds refuse it as damaged. The undelivered lines stay in memory. `ChangeFeed.getCursorGroups` is new.
-- **Test:** `ChangeOutputTest.forcedCheckpointHasTheUndeliveredLinesUntilALaterRead`.
+- **Test:** `ChangeOutputTest.forcedCheckpointHasTheUndeliveredLinesUntilALaterRead`, and `IdlePipeTest` for the command.

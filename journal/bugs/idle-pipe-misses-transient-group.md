@@ -5,4 +5,4 @@
 - **Cause:** the command compared the cursor's groups before and after a poll. One poll passed both moves, so the group was in neither set.
 - **Fix:** the command saves the cursor whenever a poll has passed the end of a stream.
 - **Cost:** `ChangeFeed.getEndedStreamCount` is new.
-- **Test:** `ChangeFeedRoutingTest.feedCountsTheEndOfAStreamThatEntersAndLeavesTheCursorInOnePoll` covers the count, but not its use by the command.
+- **Test:** `ChangeFeedRoutingTest.feedCountsTheEndOfAStreamThatEntersAndLeavesTheCursorInOnePoll` covers the count, and the second case of `IdlePipeTest` its use by the command.

@@ -48,6 +48,12 @@ public final class ChangeOutput {
   /** The previous value of {@link #readBytes}. */
   private long handledBytes;
 
+  /** The offset at which an undelivered cursor has advanced without a line, or 0 once forced. */
+  private long replacedCheckpointOffset;
+
+  /** The checkpoints before this offset have older cursors than the forced one. */
+  private long forcedCheckpointOffset;
+
   private String lastCursor = "";
 
   /** {@code cursor} continues after the first {@code writtenBytes} of the output. */
@@ -85,7 +91,9 @@ public final class ChangeOutput {
         writeLine(ChangeJson.encodeCursor(cursor).toString());
       }
       // Without new lines, the cursor replaces the previous one, which bounds the queue.
-      undeliveredCheckpoints.removeIf(checkpoint -> checkpoint.writtenBytes == writtenBytes);
+      if (undeliveredCheckpoints.removeIf(checkpoint -> checkpoint.writtenBytes == writtenBytes)) {
+        replacedCheckpointOffset = writtenBytes;
+      }
       undeliveredCheckpoints.add(new Checkpoint(writtenBytes, cursor));
     }
     output.flush();
@@ -98,7 +106,8 @@ public final class ChangeOutput {
    * repeat.
    */
   public void forceCheckpoint() {
-    undeliveredCheckpoints.removeIf(checkpoint -> checkpoint.writtenBytes < writtenBytes);
+    forcedCheckpointOffset = writtenBytes;
+    replacedCheckpointOffset = 0;
     deliveredCursor =
         Stream.concat(Stream.of(lastCursor), undeliveredLines.stream().map(Line::text))
             .collect(Collectors.joining("\n"));
@@ -107,6 +116,10 @@ public final class ChangeOutput {
   /** Returns the latest cursor that has been delivered since the previous call, or null. */
   public @Nullable String takeDeliveredCursor() throws IOException {
     updateDeliveredCursor();
+    if (replacedCheckpointOffset > handledBytes) {
+      // Entries without a line, such as a slot move's, cause no read but expire earlier cursors.
+      forceCheckpoint();
+    }
     String cursor = deliveredCursor;
     if (isRegularFile && cursor != null) {
       descriptor.sync();
@@ -125,7 +138,9 @@ public final class ChangeOutput {
     while (!undeliveredCheckpoints.isEmpty()
         && undeliveredCheckpoints.element().writtenBytes <= deliveredBytes) {
       Checkpoint checkpoint = undeliveredCheckpoints.remove();
-      deliveredCursor = checkpoint.cursor;
+      if (checkpoint.writtenBytes >= forcedCheckpointOffset) {
+        deliveredCursor = checkpoint.cursor;
+      }
       while (!undeliveredLines.isEmpty()
           && undeliveredLines.element().endOffset <= checkpoint.writtenBytes) {
         undeliveredLines.remove();

@@ -84,19 +84,40 @@ class ChangeOutputTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cursor is delivered only after a further read, and a slot move prints no line",
-      withExceptions = AssertionError.class)
   void cursorPassesASlotMoveWhileThePipeIsIdle(@TempDir Path directory) throws Exception {
     Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
       ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
       output.writeChanges(DELETION, "before move");
-      pipe.readLine();
+      String line = pipe.readLine();
 
       output.writeChanges(List.of(), "after move");
 
-      assertThat(output.takeDeliveredCursor()).startsWith("after move");
+      assertThat(output.takeDeliveredCursor()).isEqualTo("after move\n" + line);
+      output.writeChanges(List.of(), "after move");
+      assertThat(output.takeDeliveredCursor()).as("the cursor is unchanged").isNull();
+      output.writeChanges(List.of(), "after second move");
+      output.finishOutput();
+      assertThat(output.takeDeliveredCursor()).isEqualTo("after second move");
+    }
+  }
+
+  @Test
+  void repeatedForcedCheckpointsOmitTheHandledLines(@TempDir Path directory) throws Exception {
+    Path path = createPipe(directory);
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      for (String line : List.of("handled", "buffered")) {
+        output.writeLine(line);
+        output.writeChanges(List.of(), "after " + line);
+        output.forceCheckpoint();
+        assertThat(pipe.readLine()).isEqualTo(line);
+      }
+      output.writeChanges(List.of(), "after move");
+
+      output.forceCheckpoint();
+
+      assertThat(output.takeDeliveredCursor()).isEqualTo("after move\nbuffered");
     }
   }
 

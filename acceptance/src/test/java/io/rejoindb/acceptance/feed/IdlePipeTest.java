@@ -1,0 +1,89 @@
+package io.rejoindb.acceptance.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.client.ChangeFeed;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.Signal;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code changes --cursor-file} with output to a pipe that is not read. */
+class IdlePipeTest {
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  /** After the pause, one poll passes the moves and the write, and the cursor then stays. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandResumesAfterTheRemovalOfAnEmptiedGroup(boolean isInitiallyEmpty) throws Exception {
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Clusters.STABLE_LEADER));
+    Path cursorFile = clusters.createDirectory().resolve("cursor");
+    String configOption = "--config=" + cluster.getConfig().getFile();
+    String cursorOption = "--cursor-file=" + cursorFile;
+    if (isInitiallyEmpty) {
+      moveSlots(configOption, 0);
+    }
+    Process changes = startWithPipe(List.of("changes", configOption, cursorOption));
+    Conditions.waitUntil("the first cursor", () -> Files.exists(cursorFile));
+
+    Signal.STOP.sendTo(changes);
+    if (isInitiallyEmpty) {
+      moveSlots(configOption, 1);
+    }
+    moveSlots(configOption, 0);
+    RejoinClient client = clusters.connect(cluster);
+    client.execute(Commands.set("a", "unread value"));
+    Signal.CONTINUE.sendTo(changes);
+
+    Conditions.waitUntil(
+        "a cursor after the moves", () -> countStreamEndsAfter(client, cursorFile) == 0);
+    changes.destroyForcibly().waitFor();
+    Cli.assertSucceeds("remove-group", configOption, "--group=1");
+    cluster.kill(cluster.getLayout().getMembers(new GroupId(1)));
+    assertThat(Cli.assertSucceeds("changes", configOption, cursorOption, "--until-current"))
+        .containsOnlyOnce("unread value");
+    assertThat(cursorFile).content().hasLineCount(1);
+  }
+
+  private Process startWithPipe(List<String> arguments) throws Exception {
+    Path pipe = clusters.createDirectory().resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    clusters.closeLater(new RandomAccessFile(pipe.toFile(), "rw"));
+    Process process = Cli.getLauncher().startProcess(arguments, pipe, pipe.resolveSibling("error"));
+    clusters.closeLater(process::destroyForcibly);
+    return process;
+  }
+
+  private static long countStreamEndsAfter(RejoinClient client, Path cursorFile) {
+    long startNanos = System.nanoTime();
+    String cursor = TextFiles.readText(cursorFile).lines().findFirst().orElseThrow();
+    try (ChangeFeed feed = client.resumeFeed(cursor)) {
+      while (!feed.hasReached(startNanos)) {
+        feed.poll(Duration.ofMillis(10));
+      }
+      return feed.getEndedStreamCount();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("interrupted while polling from " + cursor, e);
+    }
+  }
+
+  private static void moveSlots(String configOption, int groupNumber) throws Exception {
+    Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=" + groupNumber);
+  }
+}
