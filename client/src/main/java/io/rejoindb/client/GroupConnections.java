@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that carry one group's calls: one per {@link TrafficClass} to the leader, opened
- * on first use; as many idle ones to its standby; and those to former leaders, which stay open
- * while they still deliver replies.
+ * on first use; idle ones to its standby; and those to former leaders, which stay open while they
+ * still deliver replies.
  */
 final class GroupConnections {
   /** After this silence a connection is assumed broken. Above the server's hold time. */
@@ -51,11 +51,14 @@ final class GroupConnections {
     return connection;
   }
 
-  /** Opens a connection to {@code standby} for each one to the leader, unless it exists. */
+  /**
+   * Opens a connection to {@code standby} for each one with calls to the leader, unless it exists.
+   */
   void connectToStandby(ServerAddress standby) {
     for (TrafficClass trafficClass : leaderConnections.keySet()) {
       Connection connection = standbyConnections.get(trafficClass);
-      if (connection == null || !connection.address.equals(standby)) {
+      if (trafficClass != TrafficClass.REFRESH
+          && (connection == null || !connection.address.equals(standby))) {
         standbyConnections.put(trafficClass, openConnection(standby));
       }
     }
@@ -85,12 +88,16 @@ final class GroupConnections {
     return leaderConnections.values().stream().findFirst();
   }
 
-  /** Returns a connection to {@code leader} without a backlog, or else the read connection. */
+  /**
+   * Returns a connection to {@code leader} without a backlog of calls, and opens one if necessary.
+   */
   Connection selectRefreshConnection(ServerAddress leader) {
+    TrafficClass spareClass =
+        leaderConnections.containsKey(TrafficClass.READ) ? TrafficClass.REFRESH : TrafficClass.READ;
     return leaderConnections.values().stream()
         .filter(connection -> !connection.hasBacklog())
         .findFirst()
-        .orElseGet(() -> getOrOpen(TrafficClass.READ, leader));
+        .orElseGet(() -> getOrOpen(spareClass, leader));
   }
 
   void onLeaderChanged() {

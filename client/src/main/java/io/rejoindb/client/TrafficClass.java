@@ -6,7 +6,10 @@ package io.rejoindb.client;
  */
 enum TrafficClass {
   READ,
-  WRITE;
+  WRITE,
+
+  /** No calls: only the refreshes of a watermark, while the other connections have a backlog. */
+  REFRESH;
 
   static TrafficClass selectTrafficClass(Command<?> command) {
     return command.kind == Command.Kind.READ ? READ : WRITE;

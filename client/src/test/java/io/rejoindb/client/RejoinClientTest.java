@@ -396,6 +396,40 @@ class RejoinClientTest {
   }
 
   @Test
+  void refreshesTheWatermarkDuringABacklogOfReadsAndWrites() throws InterruptedException {
+    client.execute(WRITE);
+    submitStalledCalls(READ);
+    first.script.add(Reply.integer(1));
+    first.commitIndex = 9;
+
+    IntStream.range(0, 100).forEach(index -> submitWrite(client, () -> {}));
+
+    assertWatermarkBeforeSilenceTimeout(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedToFail(
+      value = "journal/bugs/watermark-waits-behind-burst.md",
+      withExceptions = AssertionError.class)
+  void refreshesTheWatermarkBehindStalledCallsWithoutAFurtherConnection(boolean isAtConnectionLimit)
+      throws InterruptedException {
+    client.execute(WRITE);
+    waitForFirstRefresh();
+    first.refusesConnections = isAtConnectionLimit;
+    first.isSilent = true;
+    first.script.add(Reply.integer(1));
+    int callCount = isAtConnectionLimit ? 100 : 2;
+
+    IntStream.range(0, callCount).forEach(index -> submitWrite(client, () -> {}));
+    waitUntil(() -> first.dataRequests.size() > callCount);
+    first.commitIndex = 9;
+
+    Thread.sleep(SHORT_TIMEOUT.toMillis());
+    assertThat(client.getWatermarks().get(0).commitIndex()).isEqualTo(9);
+  }
+
+  @Test
   void keepsItsLeaderWhenTheConnectionOfARefreshIsRefused() throws InterruptedException {
     client.execute(WRITE);
     waitForFirstRefresh();
