@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Role;
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.memory.MemoryUse;
 import io.rejoindb.records.serving.ClientWatermark;
 import io.rejoindb.records.serving.ForwardedRequest;
 import io.rejoindb.records.serving.Request;
 import io.rejoindb.records.serving.WatchSet;
 import io.rejoindb.records.serving.Workers;
+import io.rejoindb.resp.HashSlots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -303,6 +306,20 @@ class ForwardingTest extends ForwardingFixture {
     assertThat(awaitReplies(plain)).containsExactly("[1 1]");
     assertThat(awaitReplies(watched)).containsExactly("MOVED");
     assertThat(awaitReplies(watching)).containsExactly("MOVED");
+  }
+
+  /** The successor would select the variant by the connection's role, which may have changed. */
+  @Test
+  void redirectsATransactionOfTheReadOnlyUser() {
+    byte[][] words = TestConnection.splitWords("RJ.TXN a DO 2 INCR a");
+    Command command = CommandTable.find(words[0]).resolveVariant(AccessRole.READ_ONLY);
+    int slot = HashSlots.computeSlot(words[1]);
+    Client single = handOver().send(List.of(Request.of(command, words, slot)));
+    Client queued =
+        new Client().send(List.of(Request.exec(List.of(Request.of(command, words, slot)), null)));
+
+    assertThat(awaitReplies(single)).containsExactly("MOVED");
+    assertThat(awaitReplies(queued)).containsExactly("MOVED");
   }
 
   @Test

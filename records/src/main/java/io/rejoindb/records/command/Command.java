@@ -111,6 +111,13 @@ public final class Command {
     return keyPositions;
   }
 
+  /** Returns the command that a user with {@code role} runs under this command's name. */
+  public Command resolveVariant(@Nullable AccessRole role) {
+    return role == AccessRole.READ_ONLY && name.equals(TransactionCommands.READ_ONLY_TXN.name)
+        ? TransactionCommands.READ_ONLY_TXN
+        : this;
+  }
+
   /** A write without a key, such as {@code FLUSHALL}, affects every record of the group. */
   public AccessRole getRequiredRole() {
     if (!isWrite()) {

@@ -2,6 +2,7 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.records.keyspace.TokenTable;
@@ -20,23 +21,39 @@ final class TransactionCommands {
   private static final String TXN = "rj.txn";
   private static final int MAX_TOKEN_BYTES = 256;
 
+  /** {@code RJ.TXN} as a read, which refuses every step that is a write. It is in no table. */
+  static final Command READ_ONLY_TXN =
+      new CommandGroup("record")
+          .addRead(
+              TXN,
+              -2,
+              KeyPositions.FIRST,
+              (keyspace, arguments) -> executeTxn(keyspace, arguments, true))
+          .getCommands()
+          .getFirst();
+
   private TransactionCommands() {}
 
   /** A command within another, whose arguments have been checked. */
   private record NestedCommand(Command command, byte[][] words) {
-    Reply execute(KeyspaceWriter keyspace) {
+    Reply execute(KeyspaceReader keyspace) {
       return command.execute(keyspace, words);
     }
   }
 
   static List<Command> createCommands() {
     return new CommandGroup("record")
-        .addWrite(TXN, -2, KeyPositions.FIRST, TransactionCommands::executeTxn)
+        .addWrite(
+            TXN,
+            -2,
+            KeyPositions.FIRST,
+            (keyspace, arguments) -> executeTxn(keyspace, arguments, false))
         .addWrite(ONCE, -4, KeyPositions.FIRST, TransactionCommands::executeOnce)
         .getCommands();
   }
 
-  private static Reply executeTxn(KeyspaceWriter keyspace, Arguments arguments) {
+  private static Reply executeTxn(
+      KeyspaceReader keyspace, Arguments arguments, boolean isReadOnly) {
     List<Condition> conditions = new ArrayList<>();
     int index = 2;
     while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
@@ -46,6 +63,10 @@ final class TransactionCommands {
       index = conditions.getLast().endIndex();
     }
     List<NestedCommand> commands = parseSteps(arguments, index);
+    if (isReadOnly && commands.stream().anyMatch(nested -> nested.command.isWrite())) {
+      throw new CommandException(
+          "NOPERM User readonly has no permissions to run a write in 'rj.txn'");
+    }
     for (int conditionIndex = 0; conditionIndex < conditions.size(); conditionIndex++) {
       if (!conditions.get(conditionIndex).isMet(keyspace)) {
         return Reply.array(Replies.ofBoolean(false), Reply.integer(conditionIndex));

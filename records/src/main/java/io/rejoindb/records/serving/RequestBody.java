@@ -105,19 +105,26 @@ record RequestBody(
 
   /**
    * Returns the commands with which a client sends this request: one, or those from {@code MULTI}
-   * to {@code EXEC}. The list is empty if the request uses a watch set, which no other process has.
+   * to {@code EXEC}. The list is empty if the request uses a watch set, which no other process has,
+   * or a command that its name does not identify.
    */
   List<byte[][]> listCommands() {
-    if (arguments.length > 0 && command.equals(CommandTable.find(arguments[0]))) {
+    if (isTableCommand()) {
       return List.<byte[][]>of(arguments);
     }
     List<byte[][]> commands = new ArrayList<>();
-    if (watchSet == null && !queuedBodies.isEmpty()) {
+    if (watchSet == null
+        && !queuedBodies.isEmpty()
+        && queuedBodies.stream().allMatch(RequestBody::isTableCommand)) {
       commands.add(MULTI);
       queuedBodies.forEach(queued -> commands.add(queued.arguments));
       commands.add(EXEC);
     }
     return commands;
+  }
+
+  private boolean isTableCommand() {
+    return arguments.length > 0 && command.equals(CommandTable.find(arguments[0]));
   }
 
   /** Returns the name and arguments of the command, or of each command of a transaction. */

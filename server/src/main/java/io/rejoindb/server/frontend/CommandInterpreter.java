@@ -52,7 +52,8 @@ final class CommandInterpreter {
         lastCommand = command;
         lastCommandIndex = CommandStatistics.getCommandIndex(command.getName());
       }
-      return interpretDataCommand(command, arguments).setCommandIndex(lastCommandIndex);
+      return interpretDataCommand(command.resolveVariant(client.role), arguments)
+          .setCommandIndex(lastCommandIndex);
     }
     LocalArguments words = new LocalArguments(arguments);
     LocalCommand localCommand = LocalCommandTable.find(words);

@@ -9,11 +9,11 @@ import io.rejoindb.resp.Reply;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakeTest extends FrontendTestBase {
   @Test
@@ -106,15 +106,42 @@ class HandshakeTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/java-client-api-gaps.md",
-      withExceptions = AssertionError.class)
   void readOnlyUserRunsATransactionOfReads() throws IOException {
     startServer(FrontendFixture.LONG_TIMEOUTS, true);
     server.replica.startServing();
     client.call("AUTH readonly " + getPassword(AccessRole.READ_ONLY));
 
     assertThat(client.call("RJ.TXN b DO 2 GET b")).isEqualTo("[1, [nil]]");
+    assertThat(client.call("RJ.TXN b IF b EXISTS DO 2 GET b")).isEqualTo("[0, 0]");
+    assertThat(client.callAll("MULTI", "RJ.TXN b DO 2 GET b", "EXEC")).endsWith("[[1, [nil]]]");
+  }
+
+  @Test
+  void readOnlyUserRunsNoWriteInATransaction() throws IOException {
+    startServer(FrontendFixture.LONG_TIMEOUTS, true);
+    server.replica.startServing();
+    String applicationLogin = "AUTH application " + getPassword(AccessRole.APPLICATION);
+    client.callAll(applicationLogin, "RJ.TXN b DO 2 INCR b");
+    client.call("AUTH readonly " + getPassword(AccessRole.READ_ONLY));
+
+    for (String write :
+        List.of(
+            "RJ.TXN b DO 2 INCR b",
+            "rj.txn b IF b EXISTS DO 2 GET b DO 2 getdel b",
+            "RJ.TXN b IF b MISSING DO 2 DEL b",
+            "RJ.TXN b DO 4 GETEX b PX 1")) {
+      assertThat(client.call(write)).startsWith("-NOPERM");
+      assertThat(client.callAll("MULTI", write, "EXEC").getLast()).startsWith("[-NOPERM");
+    }
+    assertThat(client.call("RJ.ONCE b token RJ.TXN b DO 2 GET b")).startsWith("-NOPERM");
+    assertThat(
+            client.callAll(
+                "RJ.TXN b DO 6 RJ.TXN b DO 2 DEL b",
+                "RJ.TXN b DO 5 RJ.ONCE b token DEL b",
+                "RJ.TXN b DO 1 FLUSHALL"))
+        .allMatch(reply -> reply.startsWith("-ERR"));
+
+    assertThat(client.callAll(applicationLogin, "RJ.TXN b DO 2 INCR b")).endsWith("[1, [2]]");
   }
 
   @Test
