@@ -17,4 +17,4 @@ A shorter timeout would not close the first gap, since views arrive after the mo
 A whole group behind a partition cannot tell that from an outage of the others, in which it must serve. Leaderless minorities of several groups could, if gossip carried the time since the last contact with any leader; that protocol change was not tried.
 After a cold start, a map lacks a move between two other groups until one of them has a leader. Commands with a key are redirected in all these cases; the others can [omit a group](keyless-commands-omit-a-group.md).
 
-**Tests.** `GossipContactTest`. Its `withholdsTheMapWhileIsolatedTogetherWithANeighbor`, `withholdsTheMapFromTheStartOfAnIsolation` and `mapOfAColdStartHasAMoveBetweenGroupsWithoutLeaders` are expected to fail.
+**Tests.** `GossipContactTest`. Its `withholdsTheMapWhileIsolatedTogetherWithANeighbor`, `withholdsTheMapAfterAShortPause`, `withholdsTheMapFromTheStartOfAnIsolation` and `mapOfAColdStartHasAMoveBetweenGroupsWithoutLeaders` are expected to fail.

@@ -19,6 +19,7 @@ It still ends, because the connection accepts no further requests. A hung event 
 **What remains.** A client that takes nothing for 60 s loses its replies. The server cannot tell it from one that will never read, so waiting for it means a stop that may never end.
 Nor can the kernel keep the replies after the exit: it discards them at the client's next request. `RoutingTest.clientThatStallsDuringADrainGetsTheReplyOfItsWrite`, expected to fail, shows it.
 Replies are also lost at the scheduler's SIGKILL, by default after 75 s, and if a connection is evicted for holding scarce memory, since the unsent replies are that memory.
+`SlowPipelineTest.clientThatIsReadingAtTheKillOfAStopGetsTheReplyOfItsWrite`, expected to fail, shows the SIGKILL.
 
 **Cost.** A stop takes up to 60 s longer if a client that has written has stalled or become unreachable, and as long as the slowest such client reads. Other closing connections wait 60 s instead of 10 s too.
 

@@ -9,13 +9,17 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowPipelineTest {
   /** Longer than the timeout of a stop that hangs. */
@@ -53,10 +57,7 @@ class SlowPipelineTest {
   @Test
   void stopWaitsForAClientThatReadsForOverAMinute() throws Exception {
     ServerProcess leader = startLeader();
-    try (Socket socket = new Socket()) {
-      socket.setReceiveBufferSize(READ_BYTES_PER_SECOND / 2);
-      socket.setSoTimeout((int) LocalCluster.TIMEOUT.toMillis());
-      socket.connect(new InetSocketAddress(leader.getAddress().host(), leader.getAddress().port()));
+    try (Socket socket = connectWithSmallBuffer(leader)) {
       OutputStream requests = socket.getOutputStream();
       InputStream replies = socket.getInputStream();
       int valueBytes = DOWNLOAD_SECONDS * READ_BYTES_PER_SECOND;
@@ -77,6 +78,43 @@ class SlowPipelineTest {
       assertThat(new String(replies.readAllBytes(), US_ASCII)).endsWith("x\r\n");
     }
     assertThat(leader.waitForExit(LocalCluster.TIMEOUT)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the unsent replies exist only in the memory of the killed process",
+      withExceptions = {EOFException.class, SocketException.class})
+  void clientThatIsReadingAtTheKillOfAStopGetsTheReplyOfItsWrite() throws Exception {
+    ServerProcess leader = startLeader();
+    try (Socket socket = connectWithSmallBuffer(leader)) {
+      // The replies, 128 MiB, far exceed the buffers of both sockets.
+      int valueBytes = 4 << 20;
+      int readCount = 32;
+      String transaction =
+          "MULTI\r\nSETRANGE b "
+              + valueBytes
+              + " x\r\n"
+              + "GET b\r\n".repeat(readCount)
+              + "INCR {b}count\r\nEXEC\r\n";
+      socket.getOutputStream().write(transaction.getBytes(US_ASCII));
+      InputStream replies = socket.getInputStream();
+      replies.skipNBytes(valueBytes);
+
+      leader.requestStop();
+      replies.skipNBytes(valueBytes);
+      leader.kill();
+
+      replies.skipNBytes((readCount - 2L) * valueBytes);
+      assertThat(new String(replies.readAllBytes(), US_ASCII)).endsWith(":1\r\n");
+    }
+  }
+
+  private static Socket connectWithSmallBuffer(ServerProcess server) throws IOException {
+    Socket socket = new Socket();
+    socket.setReceiveBufferSize(READ_BYTES_PER_SECOND / 2);
+    socket.setSoTimeout((int) LocalCluster.TIMEOUT.toMillis());
+    socket.connect(new InetSocketAddress(server.getAddress().host(), server.getAddress().port()));
+    return socket;
   }
 
   private ServerProcess startLeader() throws Exception {

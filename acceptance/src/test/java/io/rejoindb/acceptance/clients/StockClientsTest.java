@@ -223,12 +223,26 @@ class StockClientsTest {
     assertThat(runNodeScriptAroundMove("node-redis-calls-after-move.js")).isEqualTo("1,2");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the library discards the promise of its ASKING",
+      withExceptions = AssertionError.class)
+  void ioredisHasNoUnhandledRejectionIfItsConnectionBreaksAfterAsk() throws Exception {
+    assertThat(runNodeAroundChange(startStableCluster(), "disconnect-during-ask.js", () -> null))
+        .isEqualTo("0");
+  }
+
   private String runNodeScriptAroundMove(String scriptName) throws Exception {
     LocalCluster cluster = startStableCluster();
+    return runNodeAroundChange(cluster, scriptName, () -> moveSlots(cluster, "3000-3999", 1));
+  }
+
+  private String runNodeAroundChange(LocalCluster cluster, String scriptName, Callable<?> change)
+      throws Exception {
     MemberName leader = cluster.waitForLeader(LAYOUT.getGroups().getFirst());
     String seed = cluster.getAddresses().getAddress(leader).toString();
     var command = ClientLibrary.createNodeCommand(scriptName, seed).toList();
-    return runAroundChange(command, () -> moveSlots(cluster, "3000-3999", 1));
+    return runAroundChange(command, change);
   }
 
   @Test

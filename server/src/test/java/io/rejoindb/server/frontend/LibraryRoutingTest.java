@@ -70,6 +70,16 @@ class LibraryRoutingTest extends FrontendTestBase {
     assertThat(fetchNodeCounts().getFirst()).isOne();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "node-redis 5.0 sends neither its name nor READONLY before CLUSTER SLOTS",
+      withExceptions = AssertionError.class)
+  void givesEarlierNodeRedisNoFollowerToReadFrom() throws IOException {
+    startLeader();
+
+    assertThat(fetchNodeCounts().getLast()).isOne();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "jedis, SCAN 0 MATCH {b}:*, -MOVED 3300",

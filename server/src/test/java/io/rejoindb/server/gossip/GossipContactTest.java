@@ -102,6 +102,19 @@ class GossipContactTest {
 
   @Test
   @ExpectedToFail(
+      value = "only an interval of over 3 s between two ticks counts as a pause",
+      withExceptions = AssertionError.class)
+  void withholdsTheMapAfterAShortPause() {
+    startCluster(2);
+    network.advanceTime(Duration.ofSeconds(10));
+
+    replicas.getFirst().pauseDuration = Duration.ofMillis(1_500);
+
+    assertThat(isUnconfirmedAfter(0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "an isolation is noticed only by a timeout",
       withExceptions = AssertionError.class)
   void withholdsTheMapFromTheStartOfAnIsolation() {
