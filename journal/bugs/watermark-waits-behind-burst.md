@@ -16,7 +16,7 @@ All members then started on earlier copies of their volumes, and the client read
 **Third fix.** With 50,000 reads and 20,000 writes pending on one I/O thread, the old value was read in 2 of 2 runs. If both connections have a backlog, the refresh now opens a third, which carries no calls.
 Both runs then got `ROLLEDBACK`. The cost is that connection, until the leader changes. The standby gets none.
 
-**Limit.** The refresh still waits behind up to 15 calls, which are no backlog, and behind a backlog if the leader [refuses the further connection](refresh-at-connection-limit.md).
+**What remains.** The refresh still waits behind up to 15 calls, which are no backlog, and behind a backlog if the leader [refuses the further connection](refresh-at-connection-limit.md).
 
 **Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites`, `refreshesTheWatermarkDuringABacklogOfReads` and `refreshesTheWatermarkDuringABacklogOfReadsAndWrites`.
-`refreshesTheWatermarkBehindStalledCallsWithoutAFurtherConnection` shows both limits, and is expected to fail.
+`refreshesTheWatermarkBehindOneStalledCall` and `refreshesTheWatermarkDuringABacklogAtTheConnectionLimit` are expected to fail.

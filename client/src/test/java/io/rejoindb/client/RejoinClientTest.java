@@ -407,12 +407,23 @@ class RejoinClientTest {
     assertWatermarkBeforeSilenceTimeout(9);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/watermark-waits-behind-burst.md",
       withExceptions = AssertionError.class)
-  void refreshesTheWatermarkBehindStalledCallsWithoutAFurtherConnection(boolean isAtConnectionLimit)
+  void refreshesTheWatermarkBehindOneStalledCall() throws InterruptedException {
+    assertRefreshPassesStalledWrites(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/watermark-waits-behind-burst.md",
+      withExceptions = AssertionError.class)
+  void refreshesTheWatermarkDuringABacklogAtTheConnectionLimit() throws InterruptedException {
+    assertRefreshPassesStalledWrites(true);
+  }
+
+  private void assertRefreshPassesStalledWrites(boolean isAtConnectionLimit)
       throws InterruptedException {
     client.execute(WRITE);
     waitForFirstRefresh();
