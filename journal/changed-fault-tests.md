@@ -167,3 +167,13 @@ A second reader who wrote neither change read the edits from ad7e6fde to da9be6f
 | --- | --- | --- |
 | `ClientLibrary` | A command with short timeouts, a second Jedis with a periodic refresh, and parameters for the scripts' names | As strict. The short timeouts are exactly the settings of ad7e6fde: 1 s and 4 s for Jedis, 2 s and 3 s for ioredis, and 2 s without `reinitialize_steps` for redis-py. Every former caller still runs them, and `JEDIS` has no refresh. The checks for installed libraries are the same. |
 | `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites` | Its setup also waits until the client has a watermark. The assertion became a method. | As strict. The wait ends before the server becomes silent and raises its commit index, so only a later refresh can satisfy the assertion. The 100 writes, their sizes and the deadline are unchanged. |
+
+## The damaged table of `VerifyFilesTest`
+
+This section is by the change's author. In 3 of 50 runs, `verify` answered `IDENTICAL` after the test had damaged a table. That answer was right: its flush had started a compaction,
+which replaced the table without an error, presumably from the block cache. A member with such a replacement had the same digest as the others after a restart.
+
+The setup now leaves one compacted table, so that the next flush starts no compaction, and caches its block by reading a second key. The damage was then found in all 49 runs that reached it.
+With a `verify` that skips the checkpoint's files, the case fails, as it must. A first version, which read the first key again, passed with that mutant.
+
+The 50th run, at a load average of about 80, got `INCOMPLETE` in the setup, before any damage. Five minutes of repetitions did not reproduce that, and its cause is unknown.

@@ -19,7 +19,6 @@ import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** {@code verify} on a leader whose files are damaged beneath its caches. */
 class VerifyFilesTest {
   private static final int DAMAGE_OFFSET = 10;
+  private static final String TABLE_GLOB = "*.sst";
 
   /** Fewer passes than can start in 3 s. A time limit would depend on the machine's load. */
   private static final int MAX_PASS_COUNT = 2;
@@ -50,6 +50,7 @@ class VerifyFilesTest {
             Map.of("leaders.balance", false, "records.scrub_interval", scrubInterval));
     cluster.initialize();
     cluster.execute("SET order shipped");
+    cluster.execute("SET invoice paid");
     for (String name : new String[] {"t-0-0", "t-0-1", "t-0-2"}) {
       cluster.getRun(name).stop(); // Flushes its store.
     }
@@ -196,12 +197,34 @@ class VerifyFilesTest {
   }
 
   private void damageFirstFile(String member, String parent, String glob) throws IOException {
+    if (glob.equals(TABLE_GLOB)) {
+      compactTables(member);
+    }
+    invertByte(listFiles(member, parent, glob).getFirst());
+  }
+
+  /**
+   * Leaves one cached table, so that the next flush starts no compaction. That would replace a
+   * damaged table by an intact one, from the block cache. Each verification flushes once.
+   */
+  private void compactTables(String member) {
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .until(() -> {
+          boolean isCompacted = listFiles(member, "store", TABLE_GLOB).size() == 1;
+          if (!isCompacted) {
+            assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
+          }
+          return isCompacted;
+        });
+    // Only the first read of a key loads the table's block into the cache.
+    assertThat(cluster.execute("GET invoice")).isEqualTo("paid");
+  }
+
+  private List<Path> listFiles(String member, String parent, String glob) throws IOException {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(cluster.getVolume(member).resolve("data-1/" + parent), glob)) {
-      invertByte(
-          StreamSupport.stream(files.spliterator(), false)
-              .min(Comparator.naturalOrder())
-              .orElseThrow());
+      return StreamSupport.stream(files.spliterator(), false).sorted().toList();
     }
   }
 
