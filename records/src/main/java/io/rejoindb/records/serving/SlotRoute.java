@@ -50,10 +50,7 @@ sealed interface SlotRoute {
       return AWAIT_CONFIRMATION;
     }
     SlotSet disputedSlots = session.executor.getDisputedSlots();
-    if (!disputedSlots.isEmpty()
-        && (request.getKeySlot() == Request.NO_SLOT
-            || request.findFeedRequest() != null
-            || disputedSlots.contains(request.getKeySlot()))) {
+    if (!disputedSlots.isEmpty() && dependsOnSlots(request, disputedSlots, ownership)) {
       return AWAIT_RESOLUTION;
     }
     // A feed request reads the group's log, whoever owns the slot of its key.
@@ -70,5 +67,17 @@ sealed interface SlotRoute {
     }
     SlotAssignment assignment = ownership.findAssignment(slot);
     return new Redirect(assignment == null ? null : assignment.recipient());
+  }
+
+  /** A request whose key belongs to another group is redirected, whatever else it would read. */
+  private static boolean dependsOnSlots(Request request, SlotSet slots, SlotOwnership ownership) {
+    int keySlot = request.getKeySlot();
+    return keySlot == Request.NO_SLOT
+        || request.findFeedRequest() != null
+        || slots.contains(keySlot)
+        || (ownership.ownsSlot(keySlot)
+            && (request.getSlot() == Request.NO_SLOT
+                || (request.isWatchedTransaction()
+                    && request.listSlots().stream().anyMatch(slots::contains))));
   }
 }
