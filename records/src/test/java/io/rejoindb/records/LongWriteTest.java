@@ -77,6 +77,27 @@ class LongWriteTest {
     assertThat(replica.call("STRLEN {t}copy")).isEqualTo("1048576");
   }
 
+  /** The refusal has stopped the connection's later writes, so the client must learn of it. */
+  @Test
+  void refusedAttemptIsNotRepeatedAfterAConflict() {
+    replica.uncertaintyMillis = Duration.ofHours(1).toMillis();
+    WatchSet watchSet = new WatchSet();
+    SteppedConnection connection =
+        new SteppedConnection(replica, new MemoryBudget(1 << 20))
+            .sendRequests(
+                List.of(
+                    createWatch(watchSet, "{t}absent"),
+                    createExec(watchSet, LONG_STEP, "SET {t}a 2 EX 2")));
+    replica.runUntilIdle();
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    replica.uncertaintyMillis = 0;
+    replica.call("SET {t}a 1");
+    replica.deliverResults(results);
+    replica.releaseAll();
+    assertThat(connection.getReplies().getLast()).startsWith("NOTAPPLIED the clocks");
+    assertThat(replica.call("GET {t}a")).isEqualTo("1");
+  }
+
   @Test
   void writeToAnotherSlotIsNoConflict() {
     SteppedConnection connection = replica.start(LONG_TXN + " DO 2 INCR {t}a");

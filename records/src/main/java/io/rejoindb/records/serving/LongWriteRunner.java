@@ -140,6 +140,10 @@ final class LongWriteRunner {
     // Its connection may have answered it meanwhile, as it does when the process shuts down.
     Reply refusal = queue.getFirstRequest().findEarlierRefusal();
     if (refusal == null && !write.isAborted()) {
+      // A refusal has no effects, and has stopped the connection's later writes, so it is final.
+      if (queue.getFirstRequest().isRefused()) {
+        return true;
+      }
       // A deferred request has released its reply memory. Another attempt would fail earlier, and
       // lower the size that the retry reserves.
       boolean skipsStaging = write.hasStagedResults || queue.getFirstRequest().isDeferred();

@@ -533,6 +533,11 @@ public final class Request {
     return hasLocalWatch() && RequestSequence.isRedirection(error) ? Reply.NULL_ARRAY : error;
   }
 
+  /** Returns whether the last {@link #execute} answered {@code NOTAPPLIED}. */
+  boolean isRefused() {
+    return reply != null && RequestSequence.isNotApplied(reply);
+  }
+
   /** Returns whether the last {@link #execute} computed no reply. */
   boolean isDeferred() {
     return reply == null;
