@@ -71,8 +71,8 @@ final class StatusCollector {
   }
 
   /**
-   * A template lists no names. If no known process of a group answers, the next member indexes are
-   * asked, as many as two replacements of every member would use.
+   * A template lists no names. If no known process of a group has its membership, the next member
+   * indexes are asked, as many as two replacements of every member would use.
    */
   private void includeRunningSuccessors(List<GroupView> views) {
     includeRunningNames(
@@ -105,8 +105,9 @@ final class StatusCollector {
             .filter(name -> layout.findGroup(name).filter(silentGroups::contains).isPresent()));
   }
 
+  /** A process on an empty or refused volume answers, but names no member. */
   private static boolean isSilent(GroupView view) {
-    return view.observations().stream().allMatch(process -> process.status() == null);
+    return view.findMembership().isEmpty();
   }
 
   private void includeRunningNames(Stream<MemberName> names) {

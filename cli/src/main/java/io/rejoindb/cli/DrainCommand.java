@@ -4,6 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.operation.LeaderMover;
+import io.rejoindb.admin.operation.ResidentFinder;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
@@ -13,7 +14,6 @@ import io.rejoindb.consensus.model.MemberName;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,6 +48,24 @@ final class DrainCommand implements Callable<Integer> {
   public Integer call() {
     AdminClient client = cluster.openClient();
     Set<MemberName> names = findResidents(client);
+    Set<MemberName> previousNames;
+    do {
+      previousNames = names;
+      moveLeaders(client, names);
+      // A group that had no leader may now name further residents.
+      names = findResidents(client);
+    } while (!previousNames.containsAll(names));
+    if (hook != null) {
+      return restart.restartMembers(
+          client, hook, client.getGroupsOf(names), this::isResident, this::isOnHost, report);
+    }
+    StopSafety safety = client.checkSafeToStop(names);
+    report.printReport(
+        safety, "No leader is on " + host + ". " + SafeToStopCommand.formatSafety(safety));
+    return safety.safe() ? 0 : 1;
+  }
+
+  private void moveLeaders(AdminClient client, Set<MemberName> names) {
     List<GroupId> groups = client.getGroupsOf(names);
     report.printProgress(
         "Moving the leaders of " + StatusText.formatCount(groups.size(), "group") + " off " + host);
@@ -57,22 +75,12 @@ final class DrainCommand implements Callable<Integer> {
         group ->
             mover.moveLeader(
                 group, name -> !names.contains(name), report.createPoller(restart.stepTimeout)));
-    if (hook != null) {
-      return restart.restartMembers(client, hook, groups, this::isResident, this::isOnHost, report);
-    }
-    StopSafety safety = client.checkSafeToStop(names);
-    report.printReport(
-        safety, "No leader is on " + host + ". " + SafeToStopCommand.formatSafety(safety));
-    return safety.safe() ? 0 : 1;
   }
 
   private Set<MemberName> findResidents(AdminClient client) {
     Set<MemberName> names =
-        client.getStatus().groups().stream()
-            .flatMap(group -> group.members().stream())
-            .filter(this::isResident)
-            .map(MemberStatus::name)
-            .collect(Collectors.toSet());
+        ResidentFinder.findResidents(
+            client, this::isOnHost, report.createPoller(restart.stepTimeout));
     if (names.isEmpty()) {
       throw new AdminException("no member has an address on " + host);
     }

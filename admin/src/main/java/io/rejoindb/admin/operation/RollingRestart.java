@@ -18,11 +18,12 @@ import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -49,6 +50,7 @@ public final class RollingRestart {
   private final Consumer<String> progress;
   private final List<MemberName> restarted = new CopyOnWriteArrayList<>();
   private final List<String> failures = new CopyOnWriteArrayList<>();
+  private final Map<MemberName, MemberStatus> witnesses = new ConcurrentSkipListMap<>();
 
   /**
    * Prepares one run.
@@ -65,22 +67,54 @@ public final class RollingRestart {
 
   /** Restarts the members of {@code groups} that {@code filter} accepts, witnesses last. */
   public Result run(List<GroupId> groups, Predicate<MemberStatus> filter, int parallelGroupCount) {
-    List<GroupStatus> statuses = client.getStatus(groups).groups();
-    Parallel.map(statuses, parallelGroupCount, group -> restartGroup(group, filter));
-    Map<MemberName, MemberStatus> witnesses = new TreeMap<>();
-    statuses.stream()
-        .flatMap(group -> group.members().stream())
-        .filter(member -> member.witness() && filter.test(member))
-        .forEach(member -> witnesses.putIfAbsent(member.name(), member));
+    // An outdated layout must fail the run before the first restart.
+    client.observeGroups(groups);
+    Parallel.map(groups, parallelGroupCount, group -> restartGroup(group, filter));
     restartInOrder(witnesses.values(), filter);
     return new Result(List.copyOf(restarted), List.copyOf(failures));
   }
 
+  /**
+   * Restarts data members until the leader names no further one, and collects the witnesses. A
+   * status without a leader may predate a {@code replace-member}.
+   */
+  private boolean restartGroup(GroupId group, Predicate<MemberStatus> filter) {
+    Set<MemberName> visitedNames = new HashSet<>();
+    try {
+      while (failures.isEmpty()) {
+        List<MemberStatus> members =
+            waitForLeader(group).members().stream()
+                .filter(member -> filter.test(member) && !visitedNames.contains(member.name()))
+                .toList();
+        if (members.isEmpty()) {
+          break;
+        }
+        for (MemberStatus member : members) {
+          visitedNames.add(member.name());
+          if (member.witness()) {
+            witnesses.putIfAbsent(member.name(), member);
+          }
+        }
+        restartDataMembers(members, filter);
+      }
+    } catch (AdminException | ConfigException e) {
+      failures.add("group " + group + ": " + e.getMessage());
+    }
+    return failures.isEmpty();
+  }
+
+  private GroupStatus waitForLeader(GroupId group) {
+    return client
+        .waitUntil(List.of(group), GroupStatus::hasLeader, new Poller(stepTimeout, progress))
+        .groups()
+        .getFirst();
+  }
+
   /** Non-voters go first, as that costs nothing, and the leader last, so that it moves once. */
-  private boolean restartGroup(GroupStatus group, Predicate<MemberStatus> filter) {
-    return restartInOrder(
-        group.members().stream()
-            .filter(member -> !member.witness() && filter.test(member))
+  private void restartDataMembers(List<MemberStatus> members, Predicate<MemberStatus> filter) {
+    restartInOrder(
+        members.stream()
+            .filter(member -> !member.witness())
             .sorted(
                 Comparator.comparing((MemberStatus member) -> member.state().isProvenVoter())
                     .thenComparing(member -> member.state() == MemberState.LEADER))
@@ -88,7 +122,7 @@ public final class RollingRestart {
         filter);
   }
 
-  private boolean restartInOrder(Collection<MemberStatus> members, Predicate<MemberStatus> filter) {
+  private void restartInOrder(Collection<MemberStatus> members, Predicate<MemberStatus> filter) {
     for (MemberStatus member : members) {
       if (!failures.isEmpty()) {
         break;
@@ -99,7 +133,6 @@ public final class RollingRestart {
         failures.add(member.name() + ": " + e.getMessage());
       }
     }
-    return failures.isEmpty();
   }
 
   private void restartMember(MemberName name, Predicate<MemberStatus> filter) {
