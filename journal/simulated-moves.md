@@ -69,6 +69,10 @@ The last one took 130 s to expose in the test, and is left to `SlotMoveTest`.
 
 ## The feed after a forced recovery
 
-The seeds that lose entries have no feed, so `FeedRecoveryTest` covers two silent stalls. A handoff stayed `pending` if the target had lost its import; an import
+The seeds that lose entries first had no feed, so `FeedRecoveryTest` covers two silent stalls. A handoff stayed `pending` if the target had lost its import; an import
 commits before its release, so its absence proves the loss. A consumer also waited for the release of adopted slots, which does not exist; an adoption's epoch is now a
 multiple of 2^32, by which a stream recognizes it. Both get `CURSORINVALID`.
+
+Half of those seeds now have a feed consumer, which found [a copy of unconfirmed slots](bugs/feed-copies-unconfirmed-slots.md). After that fix, 8,920 seeds with both a consumer and entry loss enabled had no failure.
+The mutant `MOVE_FEED_CONTINUES_AFTER_LOST_ENTRIES` shows that a silent gap is detected. The consumer's random restarts now end with the load, but still hide most stalls:
+mutants for the two above were not detected quickly enough for CI, and were dropped.

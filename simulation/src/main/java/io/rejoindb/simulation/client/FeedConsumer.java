@@ -58,6 +58,10 @@ final class FeedConsumer implements Observer {
   private static final long REPLY_TIMEOUT = 2 * SECOND;
   private static final long CATCH_UP_TIMEOUT = 60 * SECOND;
 
+  /** Substrings of the errors that are valid only after a forced recovery of some group. */
+  private static final List<String> FORCED_RECOVERY_ERRORS =
+      List.of("forced recovery", "before claim-slots", "gave up its copy");
+
   /** A key of each slot. */
   private static final List<String> KEYS = createKeys();
 
@@ -70,6 +74,7 @@ final class FeedConsumer implements Observer {
   private FeedStreams streams;
   private @Nullable FeedConnection connection;
   private long comparisonCount;
+  private boolean isCatchingUp;
   private boolean isStopped;
 
   FeedConsumer(Environment environment, GroupLinks links, SeededRandom random) {
@@ -81,8 +86,12 @@ final class FeedConsumer implements Observer {
     scheduleRequest();
   }
 
-  /** Requires that the consumer reaches a current state of the store. */
+  /**
+   * Requires that the consumer reaches a current state of the store. Random restarts end, since
+   * they would hide a stalled cursor.
+   */
   void requireCatchUp() {
+    isCatchingUp = true;
     long expectedCount = comparisonCount + 2L * links.listGroups().size();
     if (!loop.runUntil(
         () -> comparisonCount >= expectedCount && streams.isCurrent(), CATCH_UP_TIMEOUT)) {
@@ -138,7 +147,7 @@ final class FeedConsumer implements Observer {
     if (isStopped) {
       return;
     }
-    if (random.drawChance(0.03 / links.listGroups().size())
+    if ((random.drawChance(0.03 / links.listGroups().size()) && !isCatchingUp)
         || !(streams.isStarting() || streams.hasAllSlots())) {
       streams = createStreams();
     }
@@ -194,7 +203,7 @@ final class FeedConsumer implements Observer {
     boolean isCursorRefused =
         error.message().contains("logical changes need")
             || error.code().equals("CURSOREXPIRED")
-            || (error.message().contains("forced recovery")
+            || (FORCED_RECOVERY_ERRORS.stream().anyMatch(error.message()::contains)
                 && storeStates.size() > links.listGroups().size());
     if (isCursorRefused) {
       environment.counters().increment(ServingPath.FEED_CURSOR_REFUSED);

@@ -79,7 +79,7 @@ final class MoveRun {
 
   Verdict execute() {
     links.listGroups().forEach(this::startGroup);
-    if (!losesEntries && random.nextBoolean()) {
+    if (random.nextBoolean()) {
       load.addFeedConsumer();
     }
     participants.forEach(

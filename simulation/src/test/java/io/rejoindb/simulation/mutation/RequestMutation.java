@@ -219,6 +219,14 @@ enum RequestMutation {
       "isReady"),
   MOVE_CLAIM_IGNORES_NEWER_ROWS(
       "NewestCopyIsServed", "moves.SlotAdopter", "isOlder.negate()", "_ -> true"),
+  MOVE_FEED_CONTINUES_AFTER_LOST_ENTRIES(
+      "FeedReproducesTheStore",
+      "serving.FeedRead",
+      "readSnapshot(LogIndex.ZERO, snapshot -> resumeStream(cursor, snapshot));",
+      "readSnapshot(LogIndex.ZERO, snapshot -> { var historyId = context.session().history().id();"
+          + " var position = new io.rejoindb.consensus.model.LogPosition(context.session().term(), snapshot.getAppliedIndex());"
+          + " resumeStream(cursor.historyId().equals(historyId) ? cursor : new FeedCursor.Stream(cursor.group(), cursor.streamRevision(),"
+          + " historyId, position, Timeline.readLastMark(snapshot), position, cursor.slots(), cursor.copy()), snapshot); });"),
   MOVE_IS_A_CHANGE_IN_THE_FEED(
       "FeedReproducesTheStore",
       "keyspace.SlotRows",
