@@ -84,7 +84,7 @@ final class ChangesCommand implements Callable<Integer> {
     client = createClient(config);
     try {
       ChangeOutput output =
-          new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor);
+          new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor, cursorFile);
       feed = openFeed(client, output);
       printChanges(config, output);
       return 0;

@@ -36,6 +36,9 @@ public final class ChangeOutput {
   /** Reports the unread bytes of a pipe, also at its writing end. Null for any other output. */
   private final @Nullable FileInputStream pipe;
 
+  /** Null for a regular file, and if no cursor file is written. */
+  private final @Nullable WriteMarker writeMarker;
+
   private final Queue<Checkpoint> undeliveredCheckpoints = new ArrayDeque<>();
 
   /** The lines after the last delivered checkpoint, if the output is a pipe without cursors. */
@@ -62,7 +65,8 @@ public final class ChangeOutput {
   private record Line(long endOffset, String text) {}
 
   /** {@code path} names the file that {@code descriptor} has open. */
-  public ChangeOutput(FileDescriptor descriptor, Path path, boolean printsCursors)
+  public ChangeOutput(
+      FileDescriptor descriptor, Path path, boolean printsCursors, @Nullable Path cursorFile)
       throws IOException {
     this.descriptor = descriptor;
     this.printsCursors = printsCursors;
@@ -73,7 +77,12 @@ public final class ChangeOutput {
         Files.exists(path)
             && ((int) Files.getAttribute(path, "unix:mode") & FILE_TYPE_MASK) == FILE_TYPE_PIPE;
     pipe = isPipe ? new FileInputStream(descriptor) : null;
-    if (isRegularFile && Files.isReadable(path) && endsWithinLine(path)) {
+    writeMarker =
+        cursorFile == null || printsCursors || isRegularFile || !Files.exists(path)
+            ? null
+            : new WriteMarker(cursorFile, path);
+    if ((writeMarker != null && writeMarker.isPresent())
+        || (isRegularFile && Files.isReadable(path) && endsWithinLine(path))) {
       output.write('\n');
     }
   }
@@ -97,6 +106,9 @@ public final class ChangeOutput {
       undeliveredCheckpoints.add(new Checkpoint(writtenBytes, cursor));
     }
     output.flush();
+    if (writeMarker != null) {
+      writeMarker.deleteFile();
+    }
     updateDeliveredCursor();
   }
 
@@ -163,6 +175,9 @@ public final class ChangeOutput {
   /** Writes {@code line} before the cursor of the next {@link #writeChanges}, which flushes it. */
   public void writeLine(String line) throws IOException {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
+    if (writeMarker != null) {
+      writeMarker.createFile();
+    }
     output.write(bytes);
     writtenBytes += bytes.length;
     if (pipe != null && !printsCursors) {

@@ -25,7 +25,7 @@ class ChangeOutputTest {
   void cursorPassesOnlyLinesThatWereReadFromThePipe(@TempDir Path directory) throws Exception {
     Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
-      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false, null);
       output.writeChanges(List.of(), "start");
       output.writeChanges(DELETION, "first");
       output.writeChanges(DELETION, "second");
@@ -46,7 +46,7 @@ class ChangeOutputTest {
       throws Exception {
     Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
-      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false, null);
       for (String line : List.of("handled", "buffered")) {
         output.writeLine(line);
         output.writeChanges(List.of(), "after " + line);
@@ -73,7 +73,7 @@ class ChangeOutputTest {
   void cursorDoesNotPassLinesThatAConsumerHasOnlyQueued(@TempDir Path directory) throws Exception {
     Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
-      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false, null);
       for (String cursor : List.of("first", "second")) {
         output.writeChanges(DELETION, cursor);
         pipe.readLine();
@@ -87,7 +87,7 @@ class ChangeOutputTest {
   void cursorPassesASlotMoveWhileThePipeIsIdle(@TempDir Path directory) throws Exception {
     Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
-      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false, null);
       output.writeChanges(DELETION, "before move");
       String line = pipe.readLine();
 
@@ -106,7 +106,7 @@ class ChangeOutputTest {
   void repeatedForcedCheckpointsOmitTheHandledLines(@TempDir Path directory) throws Exception {
     Path path = createPipe(directory);
     try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
-      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false);
+      ChangeOutput output = new ChangeOutput(pipe.getFD(), path, false, null);
       for (String line : List.of("handled", "buffered")) {
         output.writeLine(line);
         output.writeChanges(List.of(), "after " + line);
@@ -126,7 +126,7 @@ class ChangeOutputTest {
       throws IOException {
     Path path = Files.writeString(directory.resolve("changes"), "{\"kind");
     try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
-      ChangeOutput output = new ChangeOutput(file.getFD(), path, true);
+      ChangeOutput output = new ChangeOutput(file.getFD(), path, true, null);
       output.writeChanges(DELETION, "first");
 
       assertThat(output.takeDeliveredCursor()).isEqualTo("first");
@@ -136,6 +136,33 @@ class ChangeOutputTest {
             line -> assertThat(line).isEqualTo("{\"kind"),
             line -> assertThat(line).startsWith("{\"kind\":\"delete\""),
             line -> assertThat(line).isEqualTo("{\"kind\":\"cursor\",\"cursor\":\"first\"}"));
+  }
+
+  @Test
+  void endsThePartialLineOfAnEarlierRunOnlyInTheSamePipe(
+      @TempDir Path directory, @TempDir Path otherDirectory) throws Exception {
+    Path path = createPipe(directory);
+    Path otherPath = createPipe(otherDirectory);
+    Path cursorFile = directory.resolve("cursor");
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw");
+        RandomAccessFile otherPipe = new RandomAccessFile(otherPath.toFile(), "rw")) {
+      new ChangeOutput(pipe.getFD(), path, false, cursorFile).writeLine("partial line");
+      pipe.writeBytes("partial"); // The run is killed during its flush.
+
+      for (int runIndex = 0; runIndex < 2; runIndex++) {
+        new ChangeOutput(pipe.getFD(), path, false, cursorFile).writeChanges(DELETION, "first");
+      }
+
+      assertThat(pipe.readLine()).isEqualTo("partial");
+      assertThat(pipe.readLine()).contains("delete");
+      assertThat(pipe.readLine()).as("no empty line after a complete write").contains("delete");
+
+      new ChangeOutput(pipe.getFD(), path, false, cursorFile).writeLine("partial line");
+      new ChangeOutput(otherPipe.getFD(), otherPath, false, cursorFile)
+          .writeChanges(DELETION, "first");
+
+      assertThat(otherPipe.readLine()).contains("delete");
+    }
   }
 
   private static Path createPipe(Path directory) throws IOException, InterruptedException {
