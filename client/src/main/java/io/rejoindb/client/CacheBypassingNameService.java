@@ -14,8 +14,8 @@ record CacheBypassingNameService(boolean isCaseSensitive) implements HostResolve
   /** Slightly more than the JVM's time to live. */
   private static final long CACHE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(31);
 
-  /** Longer names have a spelling for each lookup, at five lookups a second. */
-  private static final int MAX_SHORT_NAME_LETTER_COUNT = 7;
+  /** This many letters give a spelling for each lookup, at five lookups a second. */
+  private static final int SUFFICIENT_LETTER_COUNT = 8;
 
   /** Unlike DNS, the resolver of {@code jdk.net.hosts.file} is case-sensitive. */
   CacheBypassingNameService() {
@@ -25,9 +25,7 @@ record CacheBypassingNameService(boolean isCaseSensitive) implements HostResolve
   @Override
   public List<InetAddress> lookUpName(String name, long lookupIndex) throws UnknownHostException {
     String spelling =
-        isCaseSensitive
-            ? name
-            : varyLetterCase(name, selectVariant(name, lookupIndex, System.nanoTime()));
+        isCaseSensitive ? name : varyLetterCase(name, selectVariant(name, System.nanoTime()));
     try {
       return List.of(InetAddress.getAllByName(spelling));
     } catch (UnknownHostException unknown) {
@@ -40,18 +38,17 @@ record CacheBypassingNameService(boolean isCaseSensitive) implements HostResolve
   }
 
   /**
-   * Frequent lookups would use up the spellings of a short name, and then get cached results for
-   * many seconds. Its spellings therefore take turns by time, and each has expired when it returns.
+   * Selects the spelling by time, because all clients of a JVM share its cache. Each spelling has
+   * expired when it is selected again.
    */
-  static long selectVariant(String name, long lookupIndex, long nowNanos) {
+  static long selectVariant(String name, long nowNanos) {
     long letterCount = name.chars().filter(each -> each >= 'a' && each <= 'z').count();
-    return letterCount == 0 || letterCount > MAX_SHORT_NAME_LETTER_COUNT
-        ? lookupIndex
-        : Math.floorDiv(nowNanos, CACHE_EXPIRY_NANOS / ((1L << letterCount) - 1));
+    long spellingCount = 1L << Math.min(letterCount, SUFFICIENT_LETTER_COUNT);
+    return Math.floorDiv(nowNanos, CACHE_EXPIRY_NANOS / Math.max(1, spellingCount - 1));
   }
 
   /** Capitalizes the letters that the bits of {@code variant} select. */
-  private static String varyLetterCase(String name, long variant) {
+  static String varyLetterCase(String name, long variant) {
     char[] characters = name.toCharArray();
     for (int i = 0; i < characters.length; i++) {
       if (characters[i] >= 'a' && characters[i] <= 'z') {

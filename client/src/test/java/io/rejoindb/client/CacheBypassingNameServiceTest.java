@@ -8,22 +8,35 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CacheBypassingNameServiceTest {
   private static final Path HOSTS_FILE = Path.of(System.getProperty("jdk.net.hosts.file"));
+  private static final long LOOKUP_INTERVAL_MILLIS = 200;
 
-  @Test
-  void followsAnAddressChangeThatTheJvmCacheHides() throws IOException {
+  /** A new client in the same JVM starts again at {@code lookupIndex} 0. */
+  @ParameterizedTest
+  @CsvSource({"orders.test, 1", "stocks.test, 0"})
+  void followsAnAddressChangeThatTheJvmCacheHides(String name, long lookupIndex) throws Exception {
     var service = new CacheBypassingNameService(false);
-    Files.writeString(HOSTS_FILE, "127.0.0.2 orders.test\n");
-    assertThat(service.lookUpName("orders.test", 0).get(0).getHostAddress()).isEqualTo("127.0.0.2");
+    String spellings =
+        IntStream.range(0, 1 << name.length())
+            .mapToObj(variant -> CacheBypassingNameService.varyLetterCase(name, variant))
+            .collect(Collectors.joining(" ", " ", "\n"));
+    Files.writeString(HOSTS_FILE, "127.0.0.2" + spellings);
+    assertThat(service.lookUpName(name, 0)).containsExactly(InetAddress.getByName(name));
 
-    Files.writeString(HOSTS_FILE, "127.0.0.3 orders.test Orders.test\n");
+    Files.writeString(HOSTS_FILE, "127.0.0.3" + spellings);
+    Thread.sleep(LOOKUP_INTERVAL_MILLIS);
 
-    assertThat(service.lookUpName("orders.test", 1).get(0).getHostAddress()).isEqualTo("127.0.0.3");
-    assertThat(InetAddress.getAllByName("orders.test")[0].getHostAddress()).isEqualTo("127.0.0.2");
+    assertThat(service.lookUpName(name, lookupIndex).get(0).getHostAddress())
+        .isEqualTo("127.0.0.3");
+    assertThat(InetAddress.getByName(name).getHostAddress()).isEqualTo("127.0.0.2");
   }
 
   @Test
@@ -40,14 +53,13 @@ class CacheBypassingNameServiceTest {
   }
 
   private static void assertUncachedSpellingEverySecond(String name) {
-    long lookupIntervalMillis = 200;
     Map<Long, Long> expiryMillisBySpelling = new HashMap<>();
     long lastFreshMillis = 0;
 
     for (long index = 0; index < 1_000; index++) {
-      long nowMillis = index * lookupIntervalMillis;
+      long nowMillis = index * LOOKUP_INTERVAL_MILLIS;
       long spelling =
-          CacheBypassingNameService.selectVariant(name, index, nowMillis * 1_000_000)
+          CacheBypassingNameService.selectVariant(name, nowMillis * 1_000_000)
               % (1L << name.length());
       if (expiryMillisBySpelling.getOrDefault(spelling, 0L) <= nowMillis) {
         expiryMillisBySpelling.put(spelling, nowMillis + 30_000);
