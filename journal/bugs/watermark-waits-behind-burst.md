@@ -16,7 +16,11 @@ All members then started on earlier copies of their volumes, and the client read
 **Third fix.** With 50,000 reads and 20,000 writes pending on one I/O thread, the old value was read in 2 of 2 runs. If both connections have a backlog, the refresh now opens a third, which carries no calls.
 Both runs then got `ROLLEDBACK`. The cost is that connection, until the leader changes. The standby gets none.
 
-**What remains.** The refresh still waits behind up to 15 calls, which are no backlog, and behind a backlog if the leader [refuses the further connection](refresh-at-connection-limit.md).
+**Fourth fix.** An independent test of the clients missed a rollback while the read connection had 12 slow `KEYS` calls, or lost all its packets, although the write connection was idle. Neither is a backlog.
+A timed refresh now prefers the connection with the fewest pending requests, and then the latest progress. Any refresh without a reply after 250 ms is repeated on an idle connection, or else on the third.
+The cost is that connection whenever a leader is that slow.
+
+**What remains.** The refresh still waits behind the calls of all connections if the leader [refuses a further one](refresh-at-connection-limit.md). Replies are ordered, so no request can overtake those already sent.
 
 **Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites`, `refreshesTheWatermarkDuringABacklogOfReads` and `refreshesTheWatermarkDuringABacklogOfReadsAndWrites`.
-`refreshesTheWatermarkBehindOneStalledCall` and `refreshesTheWatermarkDuringABacklogAtTheConnectionLimit` are expected to fail.
+For the fourth fix, `refreshesTheWatermarkWhileOneReadIsStalled` and `refreshesTheWatermarkBehindOneStalledCall`. `refreshesTheWatermarkDuringABacklogAtTheConnectionLimit` is expected to fail.

@@ -53,6 +53,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private int pendingHandshakeReplyCount;
   private boolean isFlushScheduled;
   private boolean isClosed;
+  private boolean wasEstablished;
   private long lastProgressNanos = System.nanoTime();
   private long handshakeEndNanos;
   private long lastElapsedReportNanos;
@@ -157,6 +158,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (reply instanceof Reply.SimpleError error) {
       close(new ErrorReplyException(error));
     } else if (--pendingHandshakeReplyCount == 0) {
+      wasEstablished = true;
       handshakeEndNanos = System.nanoTime();
       lastElapsedReportNanos = handshakeEndNanos;
       scheduleFlush();
@@ -259,6 +261,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     return channel != null && channel.isActive() && pendingHandshakeReplyCount == 0;
   }
 
+  /** Returns whether the handshake has succeeded, even if the connection has closed since. */
+  boolean wasEstablished() {
+    return wasEstablished;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -275,6 +282,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns whether many requests are pending, or the socket's buffer is full. */
   boolean hasBacklog() {
     return getPendingCount() >= MIN_BACKLOG_COUNT || (channel != null && !channel.isWritable());
+  }
+
+  long getLastProgressNanos() {
+    return lastProgressNanos;
   }
 
   /** Returns how long requests have waited without any progress, or 0 if there are none. */

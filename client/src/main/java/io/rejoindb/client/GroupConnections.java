@@ -2,6 +2,7 @@ package io.rejoindb.client;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -84,8 +85,13 @@ final class GroupConnections {
     return connection;
   }
 
+  /** Prefers the fewest pending requests, and then the latest progress. */
   Optional<Connection> findLeaderConnection() {
-    return leaderConnections.values().stream().findFirst();
+    long nowNanos = System.nanoTime();
+    return leaderConnections.values().stream()
+        .min(
+            Comparator.comparingInt(Connection::getPendingCount)
+                .thenComparingLong(connection -> nowNanos - connection.getLastProgressNanos()));
   }
 
   /**
@@ -153,10 +159,20 @@ final class GroupConnections {
   private void onConnectionClosed(Connection connection, Throwable cause) {
     openConnections.remove(connection);
     standbyConnections.values().remove(connection);
-    // A leader at its connection limit refuses that of a refresh, and still serves the other.
     if (leaderConnections.values().remove(connection)
-        && (leaderConnections.isEmpty() || connection.hasCalls())) {
+        && (leaderConnections.isEmpty()
+            || (connection.hasCalls() && !mayBeAtConnectionLimit(connection, cause)))) {
       leaderFailureListener.accept(cause);
     }
+  }
+
+  /**
+   * A leader at its connection limit serves the established connections, and refuses a new one with
+   * {@code ERR}, which a reset or a TLS failure can hide.
+   */
+  private boolean mayBeAtConnectionLimit(Connection closedConnection, Throwable cause) {
+    return !closedConnection.wasEstablished()
+        && (!(cause instanceof ErrorReplyException error) || error.getCode().equals("ERR"))
+        && leaderConnections.values().stream().anyMatch(Connection::isEstablished);
   }
 }

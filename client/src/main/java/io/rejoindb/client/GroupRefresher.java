@@ -29,6 +29,14 @@ final class GroupRefresher {
   private long deadlineNanos;
   private boolean isStale;
 
+  /** Refreshes are numbered from 1. Each supersedes the earlier ones. */
+  private long lastSentSequence;
+
+  /** The latest refresh that got a reply, or is due again because its connection closed. */
+  private long lastEndedSequence;
+
+  private long repeatDeadlineNanos;
+
   GroupRefresher(ClusterIdentity identity, GroupConnections connections, int groupCount) {
     this.identity = identity;
     this.connections = connections;
@@ -77,12 +85,16 @@ final class GroupRefresher {
         preferredConnection.hasBacklog()
             ? connections.selectRefreshConnection(preferredConnection.address)
             : preferredConnection;
+    long nowNanos = System.nanoTime();
+    if (lastEndedSequence == lastSentSequence) {
+      repeatDeadlineNanos = nowNanos + maxDelayNanos;
+    }
+    lastSentSequence++;
     isStale = false;
     requestWatermark(connection);
     if (!connection.isEstablished() && preferredConnection.isEstablished()) {
       requestWatermark(preferredConnection); // The leader may refuse the new connection.
     }
-    long nowNanos = System.nanoTime();
     if (nowNanos - nextStandbyRefreshNanos >= 0) {
       nextStandbyRefreshNanos =
           nowNanos
@@ -92,10 +104,39 @@ final class GroupRefresher {
     }
   }
 
+  /**
+   * Repeats an unanswered refresh on an idle connection to the confirmed {@code leader}, and opens
+   * one if necessary. The first connection may be broken, or blocked by a slow call.
+   */
+  void repeatRefreshIfDue(ServerAddress leader, long nowNanos) {
+    if (lastEndedSequence == lastSentSequence || nowNanos - repeatDeadlineNanos < 0) {
+      return;
+    }
+    repeatDeadlineNanos = nowNanos + maxDelayNanos;
+    requestWatermark(
+        connections
+            .findLeaderConnection()
+            .filter(connection -> connection.getPendingCount() == 0)
+            .orElseGet(() -> connections.getOrOpen(TrafficClass.REFRESH, leader)));
+  }
+
   private void requestWatermark(Connection connection) {
+    long sequence = lastSentSequence;
     connection.sendWithPriority(
         Request.createInternal(
-            ClusterIdentity.WATERMARK_REQUEST, identity::recordWatermark, this::markStale));
+            ClusterIdentity.WATERMARK_REQUEST,
+            reply -> {
+              endRefresh(sequence);
+              identity.recordWatermark(reply);
+            },
+            () -> {
+              endRefresh(sequence);
+              markStale();
+            }));
+  }
+
+  private void endRefresh(long sequence) {
+    lastEndedSequence = Math.max(lastEndedSequence, sequence);
   }
 
   /** Any other reply keeps the connections: their member may be the leader by now. */

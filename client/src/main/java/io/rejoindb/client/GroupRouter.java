@@ -248,6 +248,9 @@ final class GroupRouter implements LeaderSearch.Listener {
       refreshWatermark(hasCalls);
       hasCalls = true;
     }
+    if (leader != null && isLeaderConfirmed) {
+      refresher.repeatRefreshIfDue(leader, nowNanos);
+    }
     if (!hasCalls) {
       stopSearch();
     } else if (search != null && search.needsAddresses(nowNanos, 2 * probeDelayNanos)) {

@@ -8,7 +8,7 @@ enum TrafficClass {
   READ,
   WRITE,
 
-  /** No calls: only the refreshes of a watermark, while the other connections have a backlog. */
+  /** No calls: only the refreshes of a watermark, while the other connections are busy. */
   REFRESH;
 
   static TrafficClass selectTrafficClass(Command<?> command) {

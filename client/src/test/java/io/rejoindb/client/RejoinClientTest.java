@@ -408,9 +408,21 @@ class RejoinClientTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/watermark-waits-behind-burst.md",
-      withExceptions = AssertionError.class)
+  void refreshesTheWatermarkWhileOneReadIsStalled() throws InterruptedException {
+    client.execute(WRITE);
+    waitForFirstRefresh();
+    first.isSilent = true;
+    client.submit(READ);
+    waitUntil(() -> second.countCommands("DBSIZE") > 0);
+    first.isSilent = false;
+    first.commitIndex = 9;
+
+    client.execute(WRITE);
+
+    assertWatermarkBeforeSilenceTimeout(9);
+  }
+
+  @Test
   void refreshesTheWatermarkBehindOneStalledCall() throws InterruptedException {
     assertRefreshPassesStalledWrites(false);
   }
@@ -454,6 +466,21 @@ class RejoinClientTest {
     waitUntil(() -> first.getAcceptedCount() > acceptedCount);
     Thread.sleep(SHORT_TIMEOUT.toMillis());
     assertThat(first.standbySockets).isNotEmpty().noneMatch(Socket::isClosed);
+  }
+
+  @Test
+  void keepsItsWriteConnectionWhenTheReadConnectionIsRefused() throws InterruptedException {
+    client.execute(WRITE);
+    waitForFirstRefresh();
+    first.refusesConnections = true;
+    int acceptedCount = first.getAcceptedCount();
+
+    CompletableFuture<Long> read = client.submit(READ);
+    waitUntil(() -> first.getAcceptedCount() > acceptedCount + GroupRouter.IMMEDIATE_RETRY_COUNT);
+
+    assertThat(client.execute(WRITE)).isOne();
+    first.refusesConnections = false;
+    assertThat(read.join()).isOne();
   }
 
   /** Waits for the refresh after an earlier call, and then leaves 100 calls without a reply. */
