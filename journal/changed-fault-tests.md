@@ -177,3 +177,9 @@ The setup now leaves one compacted table, so that the next flush starts no compa
 With a `verify` that skips the checkpoint's files, the case fails, as it must. A first version, which read the first key again, passed with that mutant.
 
 The 50th run, at a load average of about 80, got `INCOMPLETE` in the setup, before any damage. Five minutes of repetitions did not reproduce that, and its cause is unknown.
+
+## The copied volumes of `ServerProcessTest`
+
+`recoversAWriteThatOnlyTwoExchangedVolumesHold` copied the volumes of running members. In 8 of 81 runs on a busy machine, a store's first flush ended between the listing and the copy of `MANIFEST`.
+That copy lacked a table, so the member reported `VOLUME_CORRUPT`, and the group was right to refuse a recovery from two matching volumes.
+The setup now repeats a copy during which a file changed, and 272 of 272 runs passed. The assertions are the same.

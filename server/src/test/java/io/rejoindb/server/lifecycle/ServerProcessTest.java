@@ -206,7 +206,7 @@ class ServerProcessTest {
     createCluster(1, 5, 0).initialize();
     List<String> rolledBack = List.of("t-0-2", "t-0-3", "t-0-4");
     for (String name : rolledBack) {
-      copyDirectory(cluster.getVolume(name), directory.resolve("copy-" + name));
+      copyConsistently(cluster.getVolume(name), directory.resolve("copy-" + name));
     }
     assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
     cluster.awaitGroup(ServerProcessTest::hasNoLag);
@@ -496,6 +496,30 @@ class ServerProcessTest {
   static void replaceByEmptyDirectory(Path volume) throws IOException {
     Files.move(volume, volume.resolveSibling("old-" + volume.getFileName()));
     Files.createDirectory(volume);
+  }
+
+  /** Repeats a copy during which a file changed. A concurrent flush would make it corrupt. */
+  private void copyConsistently(Path source, Path target) {
+    await()
+        .atMost(InProcessCluster.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .ignoreExceptions()
+        .untilAsserted(() -> {
+          Path copy = Files.createTempDirectory(directory, "attempt").resolve("volume");
+          List<String> fileStates = listFileStates(source);
+          copyDirectory(source, copy);
+          assertThat(listFileStates(source)).isEqualTo(fileStates);
+          Files.move(copy, target);
+        });
+  }
+
+  private static List<String> listFileStates(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths
+          .map(Path::toFile)
+          .map(file -> file + " " + file.length() + " " + file.lastModified())
+          .toList();
+    }
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {
