@@ -314,3 +314,9 @@ Each long run with moves has found something new, so more may remain.
 Seed 53353 did not converge because of the model. A forced history commits its inherited entries again, and `FaultBound` took the old membership among them for the repair of a member that was absent.
 With a second member wiped, it still counted one damaged member of three, so the operator did nothing. Only entries of the forced history's own terms now repair a member, and the seed converges after the same damage.
 The first guess, that the operator should detach more volumes, changed nothing and was undone.
+
+## A member that never joined a forced history
+
+Seeds 420120121 at da9be6f9 and 511035554 at 71e1705a did not converge because of the model. A member was down during `force-recover`, and so held only the ancestor history.
+Further damage left the forced history without a majority of matching volumes, and the group was right to refuse. `FaultBound` counted that member's disk as intact, so the operator did nothing.
+It now forces a recovery in exactly that state, and both seeds converge. The fault bound is unchanged, so every invariant stays on.

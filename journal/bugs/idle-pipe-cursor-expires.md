@@ -8,4 +8,5 @@
   A forced checkpoint used to discard the earlier checkpoints, so frequent ones would have kept every line of a lagging consumer. Those checkpoints now stay, and release their lines.
 - **Result:** the restart exits with 0. A slow consumer that was killed after each of six moves missed none of 360 changes. An idle cluster caused no save in 30 s.
 - **Cost:** the cursor file holds record data after any entry without a line, until the consumer has read past those lines. While such entries continue, it is rewritten with the lines up to five times a second.
+  In an independent test, a leader change after a large transaction grew the file to between 15 and 122 MB.
 - **Test:** `ChangeOutputTest.cursorPassesASlotMoveWhileThePipeIsIdle` and `repeatedForcedCheckpointsOmitTheHandledLines`.

@@ -8,7 +8,7 @@
 - **Fix:** each data member retains the latest witness position that is after its own log, and reports it. Its peers retain it too, so a restarted coordinator learns it again.
   The position blocks a recovery as the running witness would, and only in its own history, so `force-recover` is not affected. A member drops it when it hears a leader.
 - **Rejected, not built:** resetting the timers on such a report. The write would still be lost once the witness had been down for 3 s.
-- **Cost:** one nullable field in each report of peer protocol 3. Stopping the witness, or giving it an empty volume, no longer ends the refusal: that takes a volume with the position, or `force-recover`, as `status` advises.
+- **Cost:** one nullable field in each report of peer protocol 3, so the unreleased builds with that protocol cannot run beside this one. Stopping the witness, or giving it an empty volume, no longer ends the refusal: that takes a volume with the position, or `force-recover`, as `status` advises.
 - **Limits:**
   - The position is in memory. If all data members restart at once while the witness is down, the recovery goes on after the witness delay, as with [a witness that never started](detached-intact-volume.md). Persisting it needs a change of the volume's format, which was not tried.
   - A coordinator on an earlier build neither waits for the witness nor retains its position, and such a member relays nothing.

@@ -170,6 +170,29 @@ public final class Operator {
         && reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK);
   }
 
+  /**
+   * Returns whether a forced history has served, and refuses to recover because each member of a
+   * majority is damaged or has never joined it. The fault bound counts the latter as intact.
+   */
+  public boolean hasForcedHistoryLostMajority() {
+    History best = findBestHistory();
+    if (best == null
+        || !committedLog.hasServed(best.id())
+        || !reportsObstacle(RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES)) {
+      return false;
+    }
+    List<Member> members = scheduler.listDataMembers();
+    return members.stream()
+            .filter(member -> faultBound.isDamaged(member) || holdsAncestor(member, best))
+            .count()
+        > members.size() / 2;
+  }
+
+  private boolean holdsAncestor(Member member, History successor) {
+    History history = findHistory(scheduler.getProcess(member));
+    return history != null && successor.isSuccessorOf(history);
+  }
+
   private boolean reportsObstacle(RecoveryObstacle.Kind kind) {
     return cluster.listProcesses().stream()
         .map(ReplicaProcess::getCore)

@@ -116,7 +116,8 @@ public final class SeededRun {
       if (group.operator().detachOtherHistories()) {
         verdict = Verdict.CONVERGED_AFTER_FORCE;
       } else if (group.checkers().faultBound().isExceeded()
-          || group.operator().isBehindAbandonedEpoch()) {
+          || group.operator().isBehindAbandonedEpoch()
+          || group.operator().hasForcedHistoryLostMajority()) {
         if (!group.operator().forceRecover()) {
           return Verdict.ALL_LOGS_LOST;
         }

@@ -97,6 +97,26 @@ class RepeatedForcedRecoveryTest {
   }
 
   @Test
+  void memberThatNeverJoinedAForcedHistoryDoesNotCountForItsMajority() {
+    script.createGroup("A");
+    script.cutPower("ABC");
+    script.restart("A");
+    script.startEmpty("B");
+    script.settle();
+    group.operator().forceRecover();
+    script.requireWrite();
+    script.cutPower("AB");
+
+    script.restart("AC");
+    script.settle();
+    assertThat(group.operator().hasForcedHistoryLostMajority()).isFalse();
+
+    script.startEmpty("B");
+    script.requireRefusal();
+    assertThat(group.operator().hasForcedHistoryLostMajority()).isTrue();
+  }
+
+  @Test
   void forcesARecoveryWhileOtherGroupsAreUnreachable() {
     script.createGroup("A");
     group.cluster().getWatermarks().setReachable(false);
