@@ -48,7 +48,8 @@ final class LogRetention {
     for (LogIndex pinned : pinnedIndexes.values()) {
       unpinnedIndex = unpinnedIndex.min(pinned.equals(LogIndex.ZERO) ? pinned : pinned.previous());
     }
-    log.compact(unpinnedIndex, retainedBytes);
+    LogIndex firstIndex = log.computeFirstRetainedIndex(unpinnedIndex, retainedBytes);
+    log.compact(unpinnedIndex.min(store.extendRetention(firstIndex).previous()), retainedBytes);
     // A slow peer must not fill this disk: the log kept for it leaves as much space free.
     log.compact(
         flushedIndex, Math.min(options.maxPinnedBytes(), Math.max(retainedBytes, availableBytes)));

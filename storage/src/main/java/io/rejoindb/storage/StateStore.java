@@ -85,6 +85,14 @@ public interface StateStore extends Closeable {
   /** Returns an index up to which the applied entries survive a power loss. */
   LogIndex getFlushedIndex() throws IOException;
 
+  /**
+   * Returns the index from which the log is needed to decode the entries from {@code firstIndex}
+   * on. The store may then discard what it knows of earlier entries.
+   */
+  default LogIndex extendRetention(LogIndex firstIndex) {
+    return firstIndex;
+  }
+
   /** Returns roughly the size of a checkpoint. */
   long getSizeBytes() throws IOException;
 

@@ -3,6 +3,7 @@ package io.rejoindb.records.keyspace;
 import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.records.store.RowKey;
 import io.rejoindb.records.store.RowRange;
+import io.rejoindb.records.store.StagingSpans;
 import io.rejoindb.resp.HashSlots;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ import java.util.Arrays;
  */
 public final class RowKeys {
   static final RowKey METADATA = RowKey.of(RowFamily.METADATA.allocateKey(0));
-  public static final RowKey STAGED_VALUES = RowKey.of(RowFamily.CHUNK.allocateKey(0));
+  public static final RowKey STAGED_VALUES = StagingSpans.ROW_KEY;
 
   static final int RECORD_KEY_OFFSET = 1 + Short.BYTES;
   static final int FIELD_HASH_OFFSET = 1 + Short.BYTES + Long.BYTES;

@@ -60,6 +60,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   private final WriteRateTuner tuner;
   private final StoreCompactor compactor;
   private final BatchWriter writer;
+  private final StagingSpans stagingSpans = new StagingSpans();
   private final ReadOptions latestOptions = new ReadOptions();
   private final ReadOptions residentOptions = ResidentRows.createOptions();
   private final ReadOptions flushedOptions = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER);
@@ -138,6 +139,11 @@ public final class RocksStateStore implements StateStore, RowStore {
   private void applyBatch(List<LogEntry> entries, boolean endsWithMarker) throws IOException {
     AppliedStateRow nextRow = appliedRow.advance(entries);
     byte[] encoded = encodeBatch(entries, nextRow.createChange());
+    // Precedes the write, after which a flush may let the log be compacted.
+    stagingSpans.recordChanges(
+        new ChangeReader(encoded, BATCH_HEADER_SIZE),
+        entries.getFirst().index(),
+        entries.getLast().index());
     try {
       compactor.recordWrite(encoded.length);
       source.writeBatch(writer, encoded, BATCH_HEADER_SIZE);
@@ -316,6 +322,11 @@ public final class RocksStateStore implements StateStore, RowStore {
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
     }
+  }
+
+  @Override
+  public LogIndex extendRetention(LogIndex firstIndex) {
+    return stagingSpans.advanceTo(firstIndex);
   }
 
   @Override

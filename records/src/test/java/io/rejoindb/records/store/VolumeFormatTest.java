@@ -66,11 +66,14 @@ class VolumeFormatTest {
   }
 
   static Volume openVolume(LocalDisk disk) throws IOException {
+    return openVolume(disk, StorageOptions.DEFAULT);
+  }
+
+  static Volume openVolume(LocalDisk disk, StorageOptions options) throws IOException {
     VolumeOwner owner =
         new VolumeOwner(
             new ClusterId(new UUID(0, 0)), new GroupId(0), new MemberName("orders-0-0"));
-    return Volume.open(
-        disk, owner, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT, new Random(1));
+    return Volume.open(disk, owner, RocksStoreFactory.createOffline(), options, new Random(1));
   }
 
   private static LogEntry createEntry(long index, GroupFormat format) {

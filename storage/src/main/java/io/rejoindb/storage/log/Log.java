@@ -144,6 +144,15 @@ public final class Log extends LogReader implements Closeable {
     releaseSegments(current.segments().subList(0, segmentCount));
   }
 
+  /** Returns the first index that {@link #compact} would retain. */
+  public LogIndex computeFirstRetainedIndex(LogIndex lastIndex, long retainedBytes) {
+    LogLayout current = layout;
+    int segmentCount = current.countRemovableSegments(lastIndex, retainedBytes);
+    return segmentCount == 0
+        ? current.range().base().index().next()
+        : current.segments().get(segmentCount).firstIndex();
+  }
+
   /** Deletes the segments that hold no entry after {@code lastIndex}, and all unused files. */
   public void reclaimSpace(LogIndex lastIndex) throws IOException {
     compact(lastIndex, 0);
