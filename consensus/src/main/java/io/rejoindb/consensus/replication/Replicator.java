@@ -35,6 +35,9 @@ public final class Replicator {
   /** Acknowledgements must be frequent enough for {@link LagCredit} to measure their rate. */
   private static final int MIN_APPENDS_PER_MAX_LAG = 16;
 
+  /** The time in which a receiver's process can start a fetch from its previous source. */
+  private static final int SOURCE_ROTATION_ELECTION_TIMEOUTS = 20;
+
   private final ReplicaState state;
   private final Timers timers;
   private final Messenger messenger;
@@ -50,6 +53,11 @@ public final class Replicator {
 
   /** The source that was first offered to each member that still needs a snapshot. */
   private final Map<MemberName, MemberName> snapshotSources = new HashMap<>();
+
+  /** The offers to the latest process of each such member. */
+  private final Map<MemberName, Offers> snapshotOffers = new HashMap<>();
+
+  private record Offers(Peer receiver, long startTime, int offerCount) {}
 
   private final Timer heartbeatTimer;
   private @Nullable LogIndex retainedIndex;
@@ -88,6 +96,7 @@ public final class Replicator {
     if (mismatch == null) {
       progress.startStreaming(clock.getUptimeMicros());
       snapshotSources.remove(progress.getPeer().name());
+      snapshotOffers.remove(progress.getPeer().name());
     } else if (progress.isProbing()
         ? mismatch.rejectedIndex().next().equals(progress.getNextIndex())
         : mismatch.rejectedIndex().isAtLeast(progress.getMatchIndex())
@@ -103,18 +112,32 @@ public final class Replicator {
     } else {
       progress.startProbing(log.getBase().index(), true);
       MemberName receiver = progress.getPeer().name();
-      Peer source = chooseSnapshotSource(snapshotSources.get(receiver));
+      Peer source =
+          chooseSnapshotSource(snapshotSources.get(receiver), recordOffer(progress.getPeer()));
       snapshotSources.putIfAbsent(receiver, source.name());
       messenger.send(progress.getPeer(), new Message.SnapshotOffer(source, log.getBase()));
     }
+  }
+
+  private Offers recordOffer(Peer receiver) {
+    Offers previous = snapshotOffers.get(receiver.name());
+    Offers offers =
+        previous != null && previous.receiver.equals(receiver)
+            ? new Offers(receiver, previous.startTime, previous.offerCount + 1)
+            : new Offers(receiver, timers.now(), 1);
+    snapshotOffers.put(receiver.name(), offers);
+    return offers;
   }
 
   /**
    * Prefers a follower, so that the transfer does not load the leader's disk and network, and among
    * them {@code previousSource}, from which an interrupted transfer resumes. One that is degraded,
    * for example by an apply backlog, would be slow.
+   *
+   * <p>A receiver does not report a failed fetch, but ignores offers during a fetch. So the later
+   * {@code offers} name the sources in round-robin order.
    */
-  private Peer chooseSnapshotSource(@Nullable MemberName previousSource) {
+  private Peer chooseSnapshotSource(@Nullable MemberName previousSource, Offers offers) {
     List<Progress> sources =
         followers.listResponsiveVoters().stream()
             .filter(voter ->
@@ -123,6 +146,10 @@ public final class Replicator {
                     && !isDegraded.test(voter.getPeer())
                     && voter.getCommitIndex().isAtLeast(log.getBase().index()))
             .toList();
+    long rotationDelay = SOURCE_ROTATION_ELECTION_TIMEOUTS * timing.electionTimeout();
+    if (!sources.isEmpty() && timers.now() - offers.startTime > rotationDelay) {
+      return sources.get(Math.floorMod(offers.offerCount, sources.size())).getPeer();
+    }
     for (Progress source : sources) {
       if (source.getPeer().name().equals(previousSource)) {
         return source.getPeer();

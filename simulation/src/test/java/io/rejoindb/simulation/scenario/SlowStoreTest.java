@@ -15,6 +15,7 @@ import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,26 @@ class SlowStoreTest {
   }
 
   @Test
+  void aReceiverThatInstallsNoSnapshotIsOfferedEverySource() {
+    script.withholdSnapshotsFrom("E");
+    loop.runFor(10 * SECOND);
+
+    assertThat(withholdOffers(9)).containsOnly("B", "C", "D");
+  }
+
+  @Test
+  void aRestartedReceiverIsOfferedItsFirstSource() {
+    script.withholdSnapshotsFrom("E");
+    String firstSource = withholdNextOffer();
+    loop.runFor(10 * SECOND);
+    script.cutPower("E");
+    loop.runFor(SECOND);
+    script.restart("E");
+
+    assertThat(withholdOffers(9)).containsOnly(firstSource);
+  }
+
+  @Test
   void leaderWhoseStoreWaitsForSpaceHandsOverAfterTheStorageTimeout() {
     script.requireWrite();
     script.settle();
@@ -87,6 +108,10 @@ class SlowStoreTest {
 
     assertThat(leader.getStatus().appliedIndex())
         .isLessThanOrEqualTo(leader.getStorage().getDurableIndex());
+  }
+
+  private List<String> withholdOffers(int offerCount) {
+    return Stream.generate(this::withholdNextOffer).limit(offerCount).toList();
   }
 
   /** Drops all snapshot offers from now on, and returns the source that the next one names. */
