@@ -2,6 +2,7 @@ package io.rejoindb.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.consensus.model.GroupId;
@@ -9,6 +10,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All five volumes of a group agree with one another, and only other groups know better. */
 class OutsideWatermarkTest {
@@ -58,6 +61,34 @@ class OutsideWatermarkTest {
     exchangeVolumes(cluster, volumes);
     cluster.start(members);
     assertThat(callLeader(cluster, RESTORED_GROUP, "GET", "b")).isEqualTo(Reply.bulk("new"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a group that was never created cannot be distinguished from a stopped one",
+      withExceptions = AssertionError.class)
+  void groupWithOneEmptyVolumeRecoversBeforeAnAddedGroupIsCreated() throws Exception {
+    LocalCluster cluster = clusters.start(1, 0);
+    Cli.assertSucceeds(
+        "add-groups",
+        "--config=" + cluster.getConfig().getFile(),
+        "--total=2",
+        "--no-wait",
+        "--base-port=" + clusters.closeLater(PortRange.reserve(30)).getBasePort());
+    List<MemberName> members = cluster.getLayout().getMembers(RESTORED_GROUP);
+    cluster.kill(members);
+    MemberName emptied = members.getLast();
+    cluster.getVolumes().attachVolume(emptied, cluster.getVolumes().createEmptyVolume(emptied));
+    cluster.start(members);
+
+    var status =
+        cluster.waitUntil(
+            RESTORED_GROUP,
+            group ->
+                group.available()
+                    || group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
+
+    assertThat(status.available()).isTrue();
   }
 
   private static void verifyRefusal(LocalCluster cluster) throws IOException {
