@@ -1,0 +1,21 @@
+# A group waits for added groups that were never created (open)
+
+**Found by** an independent test of the core, in 3 of 3 runs.
+
+**Symptom.** A cluster of one group restarts after `add-groups --no-wait`, before the new processes have run. With one empty volume or a member that is declared lost, it does not recover.
+`status` says to start the new processes. That works: on empty volumes, group 0 had a leader 1.5 s later.
+
+**Cause.** With a damaged member, `Assessor.findNeighborObstacle` waits for the watermarks of the neighbors, which come from `group-changes`. That file does not show whether a group has been created.
+
+**Failed attempt.** `WatermarkFetch` asked the groups of the last addition, but an older group did not wait for them. The group then recovered after 5.5 s. But the check against rollbacks failed on real processes:
+
+1. Copy two of the three volumes of group 0 while the addition is pending.
+2. Complete the addition, overwrite a key, and kill all processes 7 s later.
+3. Start only group 0, on the two copies and an empty volume.
+
+The attempt served the overwritten value, while the unchanged build waits. It was discarded.
+
+**Alternatives that were not built.** In that test the volumes are from the pending addition, so no state on them distinguishes the two cases.
+A mark in `group-changes` changes its format. An outdated copy of that file, or of the unspent bootstrap file, would disable the check.
+
+**Test.** `OutsideWatermarkTest.groupWithOneEmptyVolumeRecoversBeforeAnAddedGroupIsCreated` is expected to fail.
