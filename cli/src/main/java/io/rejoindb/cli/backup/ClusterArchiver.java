@@ -2,7 +2,10 @@ package io.rejoindb.cli.backup;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.operation.GroupAdder;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupBatch;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.disk.PrivateFiles;
@@ -111,6 +114,7 @@ public final class ClusterArchiver {
       }
       backupName = readLatestBackup(backupName);
       BackupManifest manifest = findLatestManifest();
+      recordAddedGroups();
       boolean needsBackup = false;
       List<GroupId> unstartedGroups = new ArrayList<>();
       for (GroupId group : admin.getConfig().getLayout().getGroups()) {
@@ -131,6 +135,28 @@ public final class ClusterArchiver {
       }
       Thread.sleep(POLL_INTERVAL);
       reloadConfig();
+    }
+  }
+
+  /** Includes removed groups, which may have claimed slots earlier, but no pending addition. */
+  private void recordAddedGroups() throws IOException {
+    ClusterConfig config = admin.getConfig();
+    GroupBatch pendingBatch = tryFindPendingBatch(config);
+    new AddedGroupFiles(backups, config.getClusterId())
+        .recordGroups(
+            config.getLayout().getBatches().stream()
+                .skip(1)
+                .filter(batch -> !batch.equals(pendingBatch))
+                .flatMap(batch -> batch.getGroups().stream())
+                .toList());
+  }
+
+  /** An unreadable bootstrap file counts as a missing one, and must not stop the archiver. */
+  private static @Nullable GroupBatch tryFindPendingBatch(ClusterConfig config) {
+    try {
+      return GroupAdder.findPendingBatch(config).orElse(null);
+    } catch (AdminException | ConfigException _) {
+      return null;
     }
   }
 

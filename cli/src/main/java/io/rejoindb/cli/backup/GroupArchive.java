@@ -267,16 +267,31 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
 
   /**
    * Returns the groups that an entry beyond {@code after} names as owners of this group's slots.
+   * Earlier builds wrote no claimants files, so it also reads the segments that a replay reads.
+   *
+   * @param laterIndex as in {@link #replayEntries}
    */
-  List<GroupId> listClaimants(LogIndex after) throws IOException {
+  List<GroupId> listClaimants(LogIndex after, @Nullable LogIndex laterIndex) throws IOException {
     List<GroupId> claimants = new ArrayList<>();
     for (Path file : listFiles(CLAIMANTS_SUFFIX)) {
       if (parseIndex(file).isAfter(after)) {
-        claimants.addAll(
-            ReportedDisputeRow.findDisputes(readEntryFile(file).entries().getFirst()).keySet());
+        claimants.addAll(findClaimants(List.of(readEntryFile(file)), after));
+      }
+    }
+    for (Path file : listSegmentsFrom(after)) {
+      if (laterIndex == null || !parseIndex(file).isAfter(laterIndex)) {
+        claimants.addAll(findClaimants(readSegment(file).frames(), after));
       }
     }
     return claimants;
+  }
+
+  private static List<GroupId> findClaimants(List<ArchiveFrame> frames, LogIndex after) {
+    return frames.stream()
+        .flatMap(frame -> frame.entries().stream())
+        .filter(entry -> entry.index().isAfter(after))
+        .flatMap(entry -> ReportedDisputeRow.findDisputes(entry).keySet().stream())
+        .toList();
   }
 
   private ArchiveFrame readEntryFile(Path file) throws IOException {
@@ -411,7 +426,7 @@ record GroupArchive(Path backups, GroupId group, HistoryId historyId, long branc
         getDirectory(), "[0-9]{" + INDEX_DIGIT_COUNT + "}[-0-9]*" + Pattern.quote(suffix));
   }
 
-  private static List<Path> listChildren(Path directory, String namePattern) throws IOException {
+  static List<Path> listChildren(Path directory, String namePattern) throws IOException {
     Pattern name = Pattern.compile(namePattern);
     try (Stream<Path> files = Files.list(directory)) {
       return files

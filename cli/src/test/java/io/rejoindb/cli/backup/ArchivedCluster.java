@@ -85,6 +85,17 @@ final class ArchivedCluster implements AutoCloseable {
     return groups.getLast();
   }
 
+  /** Records {@code group} as the archiver does for one in its configuration. */
+  void recordAddedGroup(Group group) throws IOException {
+    new AddedGroupFiles(backups, clusterId).recordGroups(List.of(group.id));
+  }
+
+  void removeLastGroup() throws IOException {
+    Group group = groups.removeLast();
+    layout = layout.withoutGroup(group.id);
+    group.store.close();
+  }
+
   void createBackup(double seconds) throws IOException {
     repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
     List<GroupBackup> copies = new ArrayList<>();

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.server.volume.ArchiveReply;
 import io.rejoindb.testbed.cluster.Directories;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +138,69 @@ class UnarchivedClaimCheckTest {
   }
 
   @Test
+  void refusesATimeIfOnlyASegmentNamesTheClaimant() throws IOException {
+    claimant.archiveAt(10);
+    owner.logClaimant(new GroupId(2), SLOTS, 9).archiveAt(10);
+    LogIndex index = owner.getArchivedEntries().getLast().index();
+    Files.delete(owner.archive.getFile(index, GroupArchive.CLAIMANTS_SUFFIX));
+
+    assertThatThrownBy(() -> selectPoint(7).alignToOwners(SLOTS))
+        .hasMessageEndingWith("--no-claims-by 2");
+  }
+
+  @Test
+  void refusesATimeIfAConfiguredGroupHasNeverAnswered() throws IOException {
+    cluster.recordAddedGroup(cluster.addGroup());
+    claimant.archiveAt(4);
+
+    assertThatThrownBy(() -> selectPoint(3).alignToOwners(SLOTS))
+        .hasMessageEndingWith("--no-claims-by 2");
+  }
+
+  @Test
+  void refusesATimeIfOnlyALaterBackupHasTheClaimant() throws IOException {
+    ArchivedCluster.Group added = cluster.addGroup();
+    added.setOwnership(added.getOwnership().assignSlots(SLOTS, CLAIM_EPOCH, null), 2);
+    Directories.deleteTree(added.archive.getDirectory());
+    claimant.archiveAt(4);
+    cluster.createBackup(5);
+
+    assertThatThrownBy(() -> selectPoint(3).alignToOwners(SLOTS))
+        .hasMessageEndingWith("--no-claims-by 2");
+  }
+
+  @Test
+  void acceptsAConfiguredGroupThatIsArchivedFromItsCreation() throws IOException {
+    cluster.recordAddedGroup(cluster.addGroup().archiveAt(4));
+    claimant.archiveAt(4);
+
+    assertAccepted(3);
+  }
+
+  @Test
+  void acceptsAnEarlierBackupAfterTheRemovalOfAGroup() throws IOException {
+    cluster.recordAddedGroup(cluster.addGroup().archiveAt(1));
+    cluster.removeLastGroup();
+    cluster.createBackup(2);
+    claimant.archiveAt(4);
+
+    assertAcceptedFromFirstBackup(3);
+  }
+
+  @Test
+  void acceptsAnEarlierBackupIfTheArchiveOfAnAddedGroupContinuesTheLatest() throws IOException {
+    ArchivedCluster.Group added = cluster.addGroup().archiveAt(1);
+    cluster.recordAddedGroup(added);
+    cluster.createBackup(2);
+    Directories.deleteTree(added.archive.getDirectory());
+    added.restartArchiver();
+    added.archiveAt(4);
+    claimant.archiveAt(4);
+
+    assertAcceptedFromFirstBackup(3);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/time-restore-misses-unarchived-claim.md",
       withExceptions = AssertionError.class)
@@ -161,6 +225,12 @@ class UnarchivedClaimCheckTest {
 
   private void assertAccepted(double seconds) throws IOException {
     assertThat(selectPoint(seconds).alignToOwners(SLOTS).findOwners(SLOTS)).containsExactly(OWNER);
+  }
+
+  private void assertAcceptedFromFirstBackup(double seconds) throws IOException {
+    Path firstBackup = backups.resolve(selectPoint(0).backupName());
+    RestorePoint point = RestorePoint.select(firstBackup, ArchivedCluster.toInstant(seconds));
+    assertThat(point.alignToOwners(SLOTS)).isEqualTo(point);
   }
 
   private RestorePoint selectPoint(double seconds) throws IOException {
