@@ -7,11 +7,13 @@
 
 **Cause.** Both took the names from one round of status requests. Without an answer, that has the layout's initial names.
 
-**Fix.** `rolling-restart` takes a group's names from a status with a leader, and repeats that until no name is new. For a group without a leader, `drain` counts all its names
-in the address file, and waits for a leader if that file lacks a seat. After moving the leaders, it lists the members again.
-It does not wait for every group, so that an outage elsewhere need not block the work on a machine.
+**Fix.** `rolling-restart` takes a group's names from a status with a leader, and repeats that until no name is new.
+`drain` takes the final names from each group's leader. It moves the leaders of the possible residents first, so an outage elsewhere does not delay that.
 `verify`, `finalize-upgrade` and `safe-to-stop` already required a leader.
 
-**Cost.** Two more status rounds per group. If a group has no leader and an unlisted seat, as with an address template, `drain` of any machine waits and can time out.
+**Failed attempt.** The first fix of `drain` trusted the address file for a group without a leader, and listed the members again after the moves. An independent test of that change got "Safe to stop" twice where the stop ended a quorum:
+with an outdated address file, and when a resident's group became unreachable before the second listing.
+
+**Cost.** Two more status rounds per group. While any group has no leader, `drain` of any machine gives no verdict and runs no hook, and can time out. `safe-to-stop` with the members' names still works.
 
 **Test.** `RenamedMemberTest`.

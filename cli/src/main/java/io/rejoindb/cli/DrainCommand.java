@@ -47,14 +47,15 @@ final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     AdminClient client = cluster.openClient();
-    Set<MemberName> names = findResidents(client);
-    Set<MemberName> previousNames;
-    do {
-      previousNames = names;
-      moveLeaders(client, names);
-      // A group that had no leader may now name further residents.
-      names = findResidents(client);
-    } while (!previousNames.containsAll(names));
+    Set<MemberName> names =
+        ResidentFinder.findResidents(
+            client,
+            this::isOnHost,
+            report.createPoller(restart.stepTimeout),
+            knownNames -> moveLeaders(client, knownNames));
+    if (names.isEmpty()) {
+      throw new AdminException("no member has an address on " + host);
+    }
     if (hook != null) {
       return restart.restartMembers(
           client, hook, client.getGroupsOf(names), this::isResident, this::isOnHost, report);
@@ -75,16 +76,6 @@ final class DrainCommand implements Callable<Integer> {
         group ->
             mover.moveLeader(
                 group, name -> !names.contains(name), report.createPoller(restart.stepTimeout)));
-  }
-
-  private Set<MemberName> findResidents(AdminClient client) {
-    Set<MemberName> names =
-        ResidentFinder.findResidents(
-            client, this::isOnHost, report.createPoller(restart.stepTimeout));
-    if (names.isEmpty()) {
-      throw new AdminException("no member has an address on " + host);
-    }
-    return names;
   }
 
   private boolean isResident(MemberStatus member) {

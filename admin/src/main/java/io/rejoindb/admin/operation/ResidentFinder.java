@@ -4,6 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Finds the members that have an address on one machine. */
@@ -18,44 +20,44 @@ public final class ResidentFinder {
   private ResidentFinder() {}
 
   /**
-   * Returns the members with an address that {@code isOnHost} accepts. The seats of a group without
-   * a leader may predate a {@code replace-member}, so all its names in the address file count. If
-   * that file lacks one of the seats, this waits for a leader or a first resident. The caller must
-   * repeat the call once the residents' groups have leaders.
+   * Returns the members with an address that {@code isOnHost} accepts. It waits for every group's
+   * leader, since other members and the address file can have outdated names and addresses.
+   *
+   * @param onChange gets the possible residents found so far, before any wait
    */
   public static Set<MemberName> findResidents(
-      AdminClient client, Predicate<Address> isOnHost, Poller poller) {
+      AdminClient client,
+      Predicate<Address> isOnHost,
+      Poller poller,
+      Consumer<Set<MemberName>> onChange) {
     Set<MemberName> names = new HashSet<>();
+    Set<MemberName> candidates = new HashSet<>();
     List<GroupId> pendingGroups = new ArrayList<>(client.getConfig().getLayout().getGroups());
     while (true) {
+      boolean hasChanged = false;
       for (GroupView view : client.observeGroups(pendingGroups)) {
-        Set<MemberName> residents = listResidents(view, isOnHost);
-        names.addAll(residents);
-        if (!residents.isEmpty() || view.findLeader().isPresent() || areSeatsListed(client, view)) {
+        List<MemberName> residents = listResidents(view, isOnHost);
+        hasChanged |= candidates.addAll(residents);
+        if (view.findLeader().isPresent()) {
           pendingGroups.remove(view.group());
+          names.addAll(residents);
         }
+      }
+      if (hasChanged) {
+        onChange.accept(Set.copyOf(candidates));
+      } else if (!pendingGroups.isEmpty()) {
+        poller.waitFor("a leader of group " + pendingGroups.getFirst() + " to name its members");
       }
       if (pendingGroups.isEmpty()) {
         return names;
       }
-      poller.waitFor("a leader of group " + pendingGroups.getFirst() + " to name its members");
     }
   }
 
-  private static boolean areSeatsListed(AdminClient client, GroupView view) {
-    return view.getSeats().stream().allMatch(seat -> client.getGateway().isListed(seat.name()));
-  }
-
-  private static Set<MemberName> listResidents(GroupView view, Predicate<Address> isOnHost) {
-    Set<MemberName> names = new HashSet<>();
-    GroupAnalysis.analyze(view).members().stream()
+  private static List<MemberName> listResidents(GroupView view, Predicate<Address> isOnHost) {
+    return GroupAnalysis.analyze(view).members().stream()
         .filter(member -> member.listAddresses().stream().anyMatch(isOnHost))
-        .forEach(member -> names.add(member.name()));
-    if (view.findLeader().isEmpty()) {
-      view.observations().stream()
-          .filter(process -> process.address() != null && isOnHost.test(process.address()))
-          .forEach(process -> names.add(process.name()));
-    }
-    return names;
+        .map(MemberStatus::name)
+        .toList();
   }
 }

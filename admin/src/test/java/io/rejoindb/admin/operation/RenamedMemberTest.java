@@ -69,11 +69,20 @@ class RenamedMemberTest {
   }
 
   @Test
-  void findsAListedResidentOfAnUnreachableGroupWithoutWaiting() {
+  void waitsForTheResidentsOfAnUnreachableGroupWhoseAddressFileMayBeOutdated() {
     cluster.readAddresses().put(NEW_NAME, replaceMember(2).address);
     setRunning(false);
+    assertThatThrownBy(this::findResidents).hasMessageContaining("a leader of group 0");
 
+    setRunning(true);
     assertThat(findResidents()).containsExactly(NEW_NAME);
+  }
+
+  @Test
+  void keepsAResidentWhoseGroupBecomesUnreachable() {
+    replaceMember(2);
+
+    assertThat(findResidents(_ -> setRunning(false))).containsExactly(NEW_NAME);
   }
 
   @Test
@@ -125,10 +134,15 @@ class RenamedMemberTest {
   }
 
   private Set<MemberName> findResidents() {
+    return findResidents(_ -> {});
+  }
+
+  private Set<MemberName> findResidents(Consumer<Set<MemberName>> onChange) {
     return ResidentFinder.findResidents(
         cluster.client,
         cluster.getProcess(NEW_NAME.value()).address::equals,
-        FakeCluster.createPoller(Duration.ZERO));
+        FakeCluster.createPoller(Duration.ZERO),
+        onChange);
   }
 
   private RollingRestart.Result runRestart(Duration timeout, Consumer<String> progress) {
