@@ -183,3 +183,16 @@ The 50th run, at a load average of about 80, got `INCOMPLETE` in the setup, befo
 `recoversAWriteThatOnlyTwoExchangedVolumesHold` copied the volumes of running members. In 8 of 81 runs on a busy machine, a store's first flush ended between the listing and the copy of `MANIFEST`.
 That copy lacked a table, so the member reported `VOLUME_CORRUPT`, and the group was right to refuse a recovery from two matching volumes.
 The setup now repeats a copy during which a file changed, and 272 of 272 runs passed. The assertions are the same.
+
+## Edits after da9be6f9
+
+Each second reader wrote none of the changes that it judged, and only read them unless stated.
+
+| Test or checker | What changed | Verdict |
+| --- | --- | --- |
+| `VerifyFilesTest` | The setup above | As strict. Run: its table case fails on a mutant that skips the checksums. |
+| `RecoverySourceTest` | The case `33, 32, true` expected the refusal of a log's remainder | As strict. It checks the exact store size, the empty suffix and the recorded end. |
+| `UnwitnessedWriteTest`, `SlotOwnerTest`, `HandshakeTest`, `ChangeOutputTest` | Further assertions, and expected failures that now pass | Stricter |
+| `ReturnedGroupTest` | Names the slots to resolve | As strict |
+| `UnarchivedClaimCheckTest`, `MovedSlotsRestoreTest` | Two times are now refused, and one test passes `--no-claims-by` | Stricter on safety. The refusals are a [recorded cost](bugs/time-restore-misses-unarchived-claim.md). |
+| The simulator's feed in seeds that lose entries | Those seeds have a consumer | At least as strict. After a forced history it accepts two more cursor errors without checking for their claim, so a spurious one would pass. |
