@@ -105,7 +105,12 @@ public final class SlotClaims {
   /** As {@link #sendClaim}. */
   public static RequestResult sendResolution(
       AdminClient client, GroupId group, AdminAction.ResolveDisputes resolution) {
-    return sendAction(client, group, resolution, resolution.lostGroups());
+    SlotSet slots = resolution.slots();
+    AdminAction action =
+        slots == null
+            ? resolution
+            : new AdminAction.ResolveSelectedDisputes(resolution.lostGroups(), slots);
+    return sendAction(client, group, action, resolution.lostGroups());
   }
 
   private static RequestResult sendAction(

@@ -22,6 +22,8 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -44,6 +46,7 @@ public sealed interface AdminAction {
           Map.entry("abort-move", AbortMove.class),
           Map.entry("claim-slots", ClaimSlots.class),
           Map.entry("resolve-disputes", ResolveDisputes.class),
+          Map.entry("resolve-selected-disputes", ResolveSelectedDisputes.class),
           Map.entry("announce-groups", AnnounceGroups.class),
           Map.entry("retire-group", RetireGroup.class));
 
@@ -208,6 +211,28 @@ public sealed interface AdminAction {
   record ResolveDisputes(List<GroupId> lostGroups, @Nullable SlotSet slots) implements SlotAction {
     public ResolveDisputes {
       lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
+    }
+  }
+
+  /**
+   * The wire format of a {@link ResolveDisputes} with {@code slots}. An earlier leader rejects an
+   * unknown action, but ignores an unknown field.
+   *
+   * @param slotBitmap in Base64, so that any number of ranges fits in one request
+   */
+  record ResolveSelectedDisputes(List<GroupId> lostGroups, String slotBitmap)
+      implements SlotAction {
+    public ResolveSelectedDisputes {
+      lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
+      requireNonNull(slotBitmap, "slot_bitmap is missing");
+    }
+
+    public ResolveSelectedDisputes(List<GroupId> lostGroups, SlotSet slots) {
+      this(lostGroups, Base64.getEncoder().encodeToString(slots.toBits().toByteArray()));
+    }
+
+    public SlotSet decodeSlots() {
+      return SlotSet.ofBits(BitSet.valueOf(Base64.getDecoder().decode(slotBitmap)));
     }
   }
 

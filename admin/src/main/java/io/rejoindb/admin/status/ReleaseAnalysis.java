@@ -9,6 +9,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,7 +36,7 @@ final class ReleaseAnalysis {
             .flatMap(ownership -> ownership.moves().stream())
             .filter(move -> move.step() == SlotMove.Step.RELEASED)
             .forEach(move -> checkRelease(view, move, ownershipByGroup, isComplete, problems)));
-    views.forEach(view -> checkDisputes(view, ownershipByGroup, isComplete, problems));
+    views.forEach(view -> checkDisputes(view, views, ownershipByGroup, isComplete, problems));
     views.stream()
         .filter(ReleaseAnalysis::isRetired)
         .forEach(view ->
@@ -121,6 +122,7 @@ final class ReleaseAnalysis {
   /** Also removes the advice to delete retained rows that may be the newest of a disputed slot. */
   private static void checkDisputes(
       GroupView view,
+      List<GroupView> views,
       Map<GroupId, SlotOwnership> ownershipByGroup,
       boolean isComplete,
       List<Problem> problems) {
@@ -148,16 +150,17 @@ final class ReleaseAnalysis {
     SlotOwnership own = view.getOwnership();
     SlotSet duplicated = own.getOwnedSlots().union(getReleasedSlots(own)).intersect(ownedElsewhere);
     SlotSet served = own.getConfirmedSlots().intersect(ownedElsewhere).subtract(disputed);
+    SlotSet superseded = findSupersededSlots(view, views);
     String advice;
     if (!served.isEmpty()) {
-      advice =
-          "It serves slots %s, which another group owns too. %s"
-              .formatted(
-                  served,
-                  ownedElsewhere.containsAll(disputed)
-                      ? "To delete only its copy of the refused slots, run claim-slots --group %s --resolve-disputes --slots %s."
-                          .formatted(view.group(), disputed)
-                      : "End the dispute about those first.");
+      advice = "It serves slots %s, which another group owns too.".formatted(served);
+      if (!ownedElsewhere.containsAll(disputed)) {
+        advice += " End the dispute about those first.";
+      } else if (!superseded.isEmpty()) {
+        advice +=
+            " To delete only its copy of the slots that another group has claimed and serves, run claim-slots --group %s --resolve-disputes --slots %s."
+                .formatted(view.group(), superseded);
+      }
     } else if (!duplicated.isEmpty()) {
       advice =
           "It has a copy of slots %s, which another group owns. Run claim-slots --resolve-disputes for each group whose copy is to be deleted."
@@ -175,12 +178,39 @@ final class ReleaseAnalysis {
     } else {
       advice = REPEAT_ADVICE;
     }
+    SlotSet unordered = disputed.intersect(ownedElsewhere).subtract(superseded);
+    if (!unordered.isEmpty()) {
+      advice +=
+          " Either copy of slots %s may be the newest, so you have to choose which group keeps them: see docs/slot-moves.md#two-owners."
+              .formatted(unordered);
+    }
     problems.add(
         createProblem(
             Problem.Kind.DISPUTED_SLOTS,
             view.group(),
             "It refuses slots %s, because another group may have newer rows. %s"
                 .formatted(disputed, advice)));
+  }
+
+  /**
+   * Returns the disputed slots of {@code view} that another group serves after claiming them from
+   * it. Serving alone is no proof, because that group may not have detected the dispute yet.
+   */
+  private static SlotSet findSupersededSlots(GroupView view, List<GroupView> views) {
+    SlotOwnership own = view.getOwnership();
+    SlotSet disputed = view.getDisputedSlots();
+    BitSet superseded = new BitSet();
+    for (GroupView otherView : views) {
+      SlotOwnership other = otherView.findCurrentOwnership().orElse(null);
+      if (other != null) {
+        SlotSet served = other.getConfirmedSlots().subtract(otherView.getDisputedSlots());
+        served.intersect(disputed).toBits().stream()
+            .filter(slot ->
+                SlotAssignment.isSupersededByAdoption(own.getEpoch(slot), other.getEpoch(slot)))
+            .forEach(superseded::set);
+      }
+    }
+    return SlotSet.ofBits(superseded);
   }
 
   /** Returns the slots that a later release disputes, and of which no move has rows. */

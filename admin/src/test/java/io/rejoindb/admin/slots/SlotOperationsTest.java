@@ -394,14 +394,39 @@ class SlotOperationsTest {
   @Test
   void statusSeparatesTheServedSlotsOfAGroupThatRefusesOthers() {
     claimSlotsOfTarget();
-    SlotOwnership ownership = source.slots.ownership();
-    source.slots = new SlotsReport(SOURCE, true, ownership, List.of(), false, SLOTS);
-    assignAtTarget(SlotAssignment.computeAdoptionEpoch(0), null);
+    disputeSlotsThatBothHaveClaimed();
+    disputeAtTarget(SLOTS.union(SlotSet.ofRange(6000, 6009)));
 
     assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
         .contains("It serves slots 6000-6009")
-        .containsOnlyOnce("--resolve-disputes")
-        .endsWith("--group 0 --resolve-disputes --slots 0-9.");
+        .doesNotContain("--resolve-disputes");
+    assertThat(cluster.client.getStatus().problems())
+        .extracting(Problem::reason)
+        .hasSize(2)
+        .allMatch(reason -> reason.contains("slots 0-9 may be the newest, so you have to choose"))
+        .noneMatch(reason -> reason.contains("--group"));
+  }
+
+  @Test
+  void statusAdvisesNoDeletionBeforeTheOtherOwnerHasDetectedTheDispute() {
+    claimSlotsOfTarget();
+    disputeSlotsThatBothHaveClaimed();
+
+    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS)).doesNotContain("--resolve-disputes");
+  }
+
+  @Test
+  void sendsAResolutionOfScatteredSlotsInOneRequestThatEarlierLeadersReject() {
+    var resolution = new AdminAction.ResolveDisputes(List.of(), createScatteredSlots());
+
+    SlotClaims.sendResolution(cluster.client, TARGET, resolution);
+
+    assertThat(cluster.sentActions).hasSize(1);
+    AdminAction action = cluster.sentActions.getFirst().action();
+    assertThat(action.getName()).isNotEqualTo("resolve-disputes");
+    assertThat(Json.format(action)).hasSizeLessThan(16 << 10);
+    var received = Json.parse(Json.format(action), AdminAction.ResolveSelectedDisputes.class);
+    assertThat(received.decodeSlots()).isEqualTo(resolution.slots());
   }
 
   @Test
@@ -410,7 +435,15 @@ class SlotOperationsTest {
     claimSlotsOfTarget();
     source.slots = new SlotsReport(SOURCE, true, source.slots.ownership(), List.of(), false, SLOTS);
 
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS)).contains("claim-slots");
+    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
+        .contains("It serves slots 6000-6009")
+        .containsOnlyOnce("--resolve-disputes")
+        .endsWith("claim-slots --group 0 --resolve-disputes --slots 0-9.");
+
+    disputeAtTarget(SlotSet.ofRange(5, 9));
+    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
+        .containsOnlyOnce("--resolve-disputes")
+        .contains("--slots 0-4.", "Either copy of slots 5-9");
   }
 
   @Test
@@ -518,6 +551,14 @@ class SlotOperationsTest {
     long epoch = SlotAssignment.computeAdoptionEpoch(0);
     setSourceOwnership(source.slots.ownership().assignSlots(claimed, epoch, null));
     disputeAtTarget(claimed);
+  }
+
+  private void disputeSlotsThatBothHaveClaimed() {
+    long firstEpoch = SlotAssignment.computeAdoptionEpoch(0);
+    long secondEpoch = SlotAssignment.computeAdoptionEpoch(firstEpoch);
+    assignAtTarget(firstEpoch, null);
+    SlotOwnership ownership = source.slots.ownership().assignSlots(SLOTS, secondEpoch, null);
+    source.slots = new SlotsReport(SOURCE, true, ownership, List.of(), false, SLOTS);
   }
 
   private String describeProblem(Problem.Kind kind) {

@@ -25,6 +25,9 @@ final class SlotActions {
           mover.claimSlots(claim.orphanedSlots(), claim.lostGroups(), result::complete);
       case AdminAction.ResolveDisputes resolution ->
           mover.resolveDisputes(resolution.lostGroups(), resolution.slots(), result::complete);
+      case AdminAction.ResolveSelectedDisputes resolution ->
+          mover.resolveDisputes(
+              resolution.lostGroups(), resolution.decodeSlots(), result::complete);
       case AdminAction.RetireGroup _ -> mover.retireGroup(result::complete);
       case AdminAction.AnnounceGroups(int limit) -> {
         mover.raiseGroupIdLimit(limit);
