@@ -13,6 +13,7 @@
 **Cost.** A repair that commits have to wait for starts 2 s later. If the source takes over 2 s to apply the readmission, the member still exits as above.
 
 **Tests.** `ThreadedReplicaStorageTest.aVolumeWithoutAStoreWaitsBrieflyForASnapshotAfterItsLog`. On real processes, log writes of 120 ms forced the race: the member exited without the fix, and with it installed a snapshot that took 17 s.
+`aVolumeWithoutAStoreGetsALaterSnapshotFromASourceThatLagsOverTwoSeconds` is expected to fail. It shows the copy of the stale snapshot, but not the exit.
 
 **Also examined.**
 

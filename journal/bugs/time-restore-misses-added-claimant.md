@@ -16,3 +16,5 @@ Times after its latest backup then need `--no-claims-by` until the addition is c
 **Open.** A group that has never answered is not recorded by an archiver of an earlier build, or by one with an outdated, unspent copy of the bootstrap file. It then counts like a group that `group-changes` lacks.
 
 **Tests.** In `UnarchivedClaimCheckTest`: `refusesATimeIfAConfiguredGroupHasNeverAnswered`, `refusesATimeIfOnlyALaterBackupHasTheClaimant` and `refusesATimeIfOnlyASegmentNamesTheClaimant`.
+`ClusterArchiverTest` checks which groups the archiver records. Its cases with an outdated and a missing bootstrap file are expected to fail.
+So is `UnarchivedClaimCheckTest.refusesATimeAfterAClaimByAGroupThatNoFileNames`, which shows the result of an unrecorded group. No test runs an earlier build's archiver.

@@ -18,6 +18,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThreadedReplicaStorageTest {
   private final List<Integer> completed = new ArrayList<>();
@@ -230,6 +232,19 @@ class ThreadedReplicaStorageTest {
   @ParameterizedTest
   @ValueSource(ints = {20, 21})
   void aVolumeWithoutAStoreWaitsBrieflyForASnapshotAfterItsLog(int commitIndex) throws Exception {
+    assertSnapshotReachesCommit(commitIndex, Duration.ZERO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After 2 s the member copies a snapshot that it cannot install",
+      withExceptions = AssertionError.class)
+  void aVolumeWithoutAStoreGetsALaterSnapshotFromASourceThatLagsOverTwoSeconds() throws Exception {
+    assertSnapshotReachesCommit(21, Duration.ofMillis(2100));
+  }
+
+  /** The receiver's log ends at 20. The source reaches commitIndex after sourceLag. */
+  private void assertSnapshotReachesCommit(int commitIndex, Duration sourceLag) throws Exception {
     replica.commitEntries(createEntries(1, 1, 19));
     try (StorageHarness receiver = new StorageHarness(directory, "receiver")) {
       receiver.commitEntries(createEntries(1, 1, 20));
@@ -240,6 +255,10 @@ class ThreadedReplicaStorageTest {
           onFetched -> receiver.storage.fetchImage(replica.peer, false, onFetched);
       FetchResult result = receiver.await(fetchSnapshot);
       assertThat(result).isInstanceOf(FetchResult.Failed.class);
+      if (sourceLag.isPositive()) {
+        Thread.sleep(sourceLag);
+        result = receiver.await(fetchSnapshot);
+      }
 
       replica.commitEntries(createEntries(1, 20, commitIndex));
       for (int attempt = 0; attempt < 50 && result instanceof FetchResult.Failed; attempt++) {
