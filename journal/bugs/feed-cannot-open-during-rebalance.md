@@ -9,4 +9,4 @@ A round that meets a slot between two owners is skipped, and no longer discards 
 
 **Limits.** A move of slots with different epochs can raise one by more than 1, and then costs another round. With so many concurrent moves that no round covers all slots, the start still times out.
 
-**Test.** `FeedStarterTest.findsAPositionWhileOneSlotMovesInEachRound`.
+**Test.** `FeedStarterTest.findsAPositionWhileOneSlotMovesInEachRound`. Its `findsAPositionWhileOneSlotMovesBeforeEachRequest` is expected to fail.

@@ -31,6 +31,7 @@ The median of sequential `SET`s rose from 0.92, 1.11 and 1.00 ms to 1.39, 1.43 a
 A file-by-file copy of a running member's volume now usually counts as corrupt instead of rolled back.
 
 **Tests.** In `DamagedVolumeTest`: `aLostNewestSegmentIsCorruption`, `zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption` and `aLogOfAnEarlierBuildOpensAndDetectsALossFromThenOn`.
+`aNewestSegmentThatIsLostWithTheEndMarkIsCorruption` is expected to fail, and shows the limit.
 `LogTest` covers torn and outdated marks, and `VolumeCrashTest` power losses.
 `LogTest.aTornReplacementLeavesTheOldSuffixWhole` and `damageAnywhereInTheLastBatchIsATornTail` damage a batch after its append has returned, so they now also restore `newest-segment`, as a real tear leaves it.
 `ImageTest.aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled` deletes that file, to still reach the check that it tests.

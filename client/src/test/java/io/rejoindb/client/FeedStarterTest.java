@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts a feed on two scripted groups. Each round asks group 1, and then group 0. */
 class FeedStarterTest {
@@ -53,6 +54,29 @@ class FeedStarterTest {
     starter.findPosition(TIMEOUT);
 
     assertThat(requestCount).isLessThan(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A round is skipped unless it covers each slot once",
+      withExceptions = NotAppliedException.class)
+  void findsAPositionWhileOneSlotMovesBeforeEachRequest() throws InterruptedException {
+    FeedStarter starter =
+        new FeedStarter(
+            command -> {
+              int movedSlotCount = ++requestCount;
+              int firstSlotOfGroup1 = 16_000 - movedSlotCount;
+              int group = HashSlots.computeSlot(command.getKey()) < firstSlotOfGroup1 ? 0 : 1;
+              BitSet slots = new BitSet();
+              slots.set(0, firstSlotOfGroup1);
+              if (group == 1) {
+                slots.flip(0, HashSlots.SLOT_COUNT);
+              }
+              return CompletableFuture.completedFuture(createBatch(group, slots, movedSlotCount));
+            },
+            ChangeFeed.Start.EXISTING);
+
+    assertThat(starter.findPosition(TIMEOUT)).isNotNull();
   }
 
   private FeedStarter createStarter(int movedSlotsPerRound) {

@@ -137,6 +137,21 @@ class DamagedVolumeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only the end mark names the newest segment",
+      withExceptions = AssertionError.class)
+  void aNewestSegmentThatIsLostWithTheEndMarkIsCorruption() throws IOException {
+    appendEntries();
+    Path segment = listSegments().getLast();
+    Files.delete(segment);
+    Files.delete(segment.resolveSibling("newest-segment"));
+
+    subject.reopen();
+
+    assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
+  }
+
+  @Test
   void zeroedBatchesAtTheEndOfTheNewestSegmentAreCorruption() throws IOException {
     subject.volume.appendEntries(ENTRIES.subList(0, 1));
     Path segment = listSegments().getLast();
