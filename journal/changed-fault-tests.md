@@ -196,3 +196,5 @@ Each second reader wrote none of the changes that it judged, and only read them 
 | `ReturnedGroupTest` | Names the slots to resolve | As strict |
 | `UnarchivedClaimCheckTest`, `MovedSlotsRestoreTest` | Two times are now refused, and one test passes `--no-claims-by` | Stricter on safety. The refusals are a [recorded cost](bugs/time-restore-misses-unarchived-claim.md). |
 | The simulator's feed in seeds that lose entries | Those seeds have a consumer | At least as strict. After a forced history it accepts two more cursor errors without checking for their claim, so a spurious one would pass. |
+| `CacheBypassingNameServiceTest` | Selects spellings by time, and covers a new client | As strict |
+| `ServerProcessTest` | The consistent copy above | As strict. The copies still precede the write. |

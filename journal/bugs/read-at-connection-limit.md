@@ -1,4 +1,4 @@
-# One read at the connection limit closed a working write connection
+# One read at the connection limit closes a working write connection
 
 **Found by** an independent test of the clients, after the fix for the [refresh](refresh-at-connection-limit.md).
 
@@ -6,9 +6,12 @@
 
 **Cause.** The refused read connection had a call, so it counted as a failure of the leader. The client closed its write connection, and another application took the free one.
 
-**Fix.** A connection that was never established does not count against the leader while another is established. Its calls back off, which also probes the other members.
-A handshake error other than `ERR`, such as `ROLLEDBACK`, still counts.
+**Failed attempt.** A connection that was never established no longer counted against the leader while another was established. That kept the writers running, but an independent test of the change found three new bugs:
 
-**Cost.** The read waits until the leader accepts a connection, or times out.
+- A client with an idle read connection could not write at the limit, even without a competing application.
+- Refused reads caused 2,200 to 2,700 connection attempts a second, instead of 488.
+- Beside a half-open connection, reads timed out instead of reporting `ROLLEDBACK`.
 
-**Test.** `RejoinClientTest.keepsItsWriteConnectionWhenTheReadConnectionIsRefused`.
+It was undone, and the bug is **open**. Not tried: sending the refused calls on the established connection, which must keep the order of writes when the other reopens.
+
+**Test.** `RejoinClientTest.keepsItsWriteConnectionWhenTheReadConnectionIsRefused` is expected to fail.

@@ -20,7 +20,8 @@ Both runs then got `ROLLEDBACK`. The cost is that connection, until the leader c
 A timed refresh now prefers the connection with the fewest pending requests, and then the latest progress. Any refresh without a reply after 250 ms is repeated on an idle connection, or else on the third.
 The cost is that connection whenever a leader is that slow.
 
-**What remains.** The refresh still waits behind the calls of all connections if the leader [refuses a further one](refresh-at-connection-limit.md). Replies are ordered, so no request can overtake those already sent.
+**What remains.** If the third connection silently loses its packets, the watermark stalled for 0.3 to 2 s in three runs, the longer ones at a load average of 180.
+The refresh still waits behind the calls of all connections if the leader [refuses a further one](refresh-at-connection-limit.md). Replies are ordered, so no request can overtake those already sent.
 
 **Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites`, `refreshesTheWatermarkDuringABacklogOfReads` and `refreshesTheWatermarkDuringABacklogOfReadsAndWrites`.
 For the fourth fix, `refreshesTheWatermarkWhileOneReadIsStalled` and `refreshesTheWatermarkBehindOneStalledCall`. `refreshesTheWatermarkDuringABacklogAtTheConnectionLimit` is expected to fail.

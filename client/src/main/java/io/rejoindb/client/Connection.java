@@ -53,7 +53,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private int pendingHandshakeReplyCount;
   private boolean isFlushScheduled;
   private boolean isClosed;
-  private boolean wasEstablished;
   private long lastProgressNanos = System.nanoTime();
   private long handshakeEndNanos;
   private long lastElapsedReportNanos;
@@ -158,7 +157,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (reply instanceof Reply.SimpleError error) {
       close(new ErrorReplyException(error));
     } else if (--pendingHandshakeReplyCount == 0) {
-      wasEstablished = true;
       handshakeEndNanos = System.nanoTime();
       lastElapsedReportNanos = handshakeEndNanos;
       scheduleFlush();
@@ -259,11 +257,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns whether the connection is open and its handshake has succeeded. */
   boolean isEstablished() {
     return channel != null && channel.isActive() && pendingHandshakeReplyCount == 0;
-  }
-
-  /** Returns whether the handshake has succeeded, even if the connection has closed since. */
-  boolean wasEstablished() {
-    return wasEstablished;
   }
 
   boolean isClosed() {

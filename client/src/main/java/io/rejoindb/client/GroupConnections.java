@@ -159,20 +159,10 @@ final class GroupConnections {
   private void onConnectionClosed(Connection connection, Throwable cause) {
     openConnections.remove(connection);
     standbyConnections.values().remove(connection);
+    // A leader at its connection limit refuses that of a refresh, and still serves the other.
     if (leaderConnections.values().remove(connection)
-        && (leaderConnections.isEmpty()
-            || (connection.hasCalls() && !mayBeAtConnectionLimit(connection, cause)))) {
+        && (leaderConnections.isEmpty() || connection.hasCalls())) {
       leaderFailureListener.accept(cause);
     }
-  }
-
-  /**
-   * A leader at its connection limit serves the established connections, and refuses a new one with
-   * {@code ERR}, which a reset or a TLS failure can hide.
-   */
-  private boolean mayBeAtConnectionLimit(Connection closedConnection, Throwable cause) {
-    return !closedConnection.wasEstablished()
-        && (!(cause instanceof ErrorReplyException error) || error.getCode().equals("ERR"))
-        && leaderConnections.values().stream().anyMatch(Connection::isEstablished);
   }
 }

@@ -469,6 +469,7 @@ class RejoinClientTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/read-at-connection-limit.md")
   void keepsItsWriteConnectionWhenTheReadConnectionIsRefused() throws InterruptedException {
     client.execute(WRITE);
     waitForFirstRefresh();
