@@ -198,3 +198,5 @@ Each second reader wrote none of the changes that it judged, and only read them 
 | The simulator's feed in seeds that lose entries | Those seeds have a consumer | At least as strict. After a forced history it accepts two more cursor errors without checking for their claim, so a spurious one would pass. |
 | `CacheBypassingNameServiceTest` | Selects spellings by time, and covers a new client | As strict |
 | `ServerProcessTest` | The consistent copy above | As strict. The copies still precede the write. |
+| `SlotOperationsTest` | One edit dropped an assertion against advice that deletes rows, and a later one restored it | At least as strict as at da9be6f9 |
+| `ThreadedReplicaStorageTest` | A setup became a method | No second reader |

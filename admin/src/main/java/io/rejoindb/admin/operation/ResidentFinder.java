@@ -20,36 +20,41 @@ public final class ResidentFinder {
   private ResidentFinder() {}
 
   /**
-   * Returns the members with an address that {@code isOnHost} accepts. It waits for every group's
-   * leader, since other members and the address file can have outdated names and addresses.
+   * Returns the members with an address that {@code isOnHost} accepts, from a status round in which
+   * every group has a leader elsewhere. Other members and the address file can have outdated names
+   * and addresses.
    *
-   * @param onChange gets the possible residents found so far, before any wait
+   * @param leaderMover gets the possible residents of a round in which one of them may lead
    */
   public static Set<MemberName> findResidents(
       AdminClient client,
       Predicate<Address> isOnHost,
       Poller poller,
-      Consumer<Set<MemberName>> onChange) {
-    Set<MemberName> names = new HashSet<>();
-    Set<MemberName> candidates = new HashSet<>();
-    List<GroupId> pendingGroups = new ArrayList<>(client.getConfig().getLayout().getGroups());
-    while (true) {
-      boolean hasChanged = false;
-      for (GroupView view : client.observeGroups(pendingGroups)) {
+      Consumer<Set<MemberName>> leaderMover) {
+    for (int roundIndex = 0; ; roundIndex++) {
+      Set<MemberName> names = new HashSet<>();
+      List<GroupId> leaderlessGroups = new ArrayList<>();
+      boolean mayResidentLead = false;
+      for (GroupView view : client.observeGroups(client.getConfig().getLayout().getGroups())) {
         List<MemberName> residents = listResidents(view, isOnHost);
-        hasChanged |= candidates.addAll(residents);
-        if (view.findLeader().isPresent()) {
-          pendingGroups.remove(view.group());
-          names.addAll(residents);
+        names.addAll(residents);
+        var leader = view.findLeader();
+        if (leader.isEmpty()) {
+          leaderlessGroups.add(view.group());
         }
+        mayResidentLead |=
+            leader.isEmpty() ? !residents.isEmpty() : residents.contains(leader.get().name());
       }
-      if (hasChanged) {
-        onChange.accept(Set.copyOf(candidates));
-      } else if (!pendingGroups.isEmpty()) {
-        poller.waitFor("a leader of group " + pendingGroups.getFirst() + " to name its members");
-      }
-      if (pendingGroups.isEmpty()) {
+      if (mayResidentLead) {
+        leaderMover.accept(names);
+      } else if (leaderlessGroups.isEmpty()) {
         return names;
+      }
+      if (roundIndex > 0) {
+        poller.waitFor(
+            leaderlessGroups.isEmpty()
+                ? "the leaders to leave the machine"
+                : "a leader of group " + leaderlessGroups.getFirst() + " to name its members");
       }
     }
   }

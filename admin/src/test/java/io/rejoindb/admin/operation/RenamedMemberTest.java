@@ -79,10 +79,22 @@ class RenamedMemberTest {
   }
 
   @Test
-  void keepsAResidentWhoseGroupBecomesUnreachable() {
+  void waitsForAResidentsGroupThatBecomesUnreachableDuringTheMoveOfItsLeader() {
     replaceMember(2);
+    cluster.setLeader(GROUP, NEW_NAME);
 
-    assertThat(findResidents(_ -> setRunning(false))).containsExactly(NEW_NAME);
+    assertThatThrownBy(() -> findResidents(_ -> setRunning(false)))
+        .hasMessageContaining("a leader of group 0");
+  }
+
+  @Test
+  void returnsTheResidentsOnlyIfNoneOfThemLeads() {
+    replaceMember(2);
+    cluster.setLeader(GROUP, NEW_NAME);
+    assertThatThrownBy(this::findResidents).hasMessageContaining("the leaders to leave");
+
+    assertThat(findResidents(_ -> cluster.setLeader(GROUP, new MemberName("orders-0-0"))))
+        .containsExactly(NEW_NAME);
   }
 
   @Test

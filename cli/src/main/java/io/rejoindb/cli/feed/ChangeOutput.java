@@ -105,9 +105,10 @@ public final class ChangeOutput {
       }
       undeliveredCheckpoints.add(new Checkpoint(writtenBytes, cursor));
     }
-    output.flush();
-    if (writeMarker != null) {
-      writeMarker.deleteFile();
+    try {
+      output.flush();
+    } finally {
+      deleteWriteMarker();
     }
     updateDeliveredCursor();
   }
@@ -172,13 +173,25 @@ public final class ChangeOutput {
     return pipe == null ? 0 : pipe.available();
   }
 
+  /** Also follows a failed write, whose reader has gone: the next one has no partial line. */
+  private void deleteWriteMarker() throws IOException {
+    if (writeMarker != null) {
+      writeMarker.deleteFile();
+    }
+  }
+
   /** Writes {@code line} before the cursor of the next {@link #writeChanges}, which flushes it. */
   public void writeLine(String line) throws IOException {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
     if (writeMarker != null) {
       writeMarker.createFile();
     }
-    output.write(bytes);
+    try {
+      output.write(bytes);
+    } catch (IOException failure) {
+      deleteWriteMarker();
+      throw failure;
+    }
     writtenBytes += bytes.length;
     if (pipe != null && !printsCursors) {
       undeliveredLines.add(new Line(writtenBytes, line));

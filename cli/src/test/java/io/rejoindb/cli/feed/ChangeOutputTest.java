@@ -2,6 +2,7 @@ package io.rejoindb.cli.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.rejoindb.client.FeedTransaction;
 import io.rejoindb.resp.feed.Change;
@@ -162,6 +163,24 @@ class ChangeOutputTest {
           .writeChanges(DELETION, "first");
 
       assertThat(otherPipe.readLine()).contains("delete");
+    }
+  }
+
+  @Test
+  void printsNoEmptyLineToTheNextReaderOfABrokenPipe(@TempDir Path directory) throws Exception {
+    Path path = createPipe(directory);
+    Path cursorFile = directory.resolve("cursor");
+    RandomAccessFile firstReader = new RandomAccessFile(path.toFile(), "rw");
+    try (FileOutputStream writer = new FileOutputStream(path.toFile())) {
+      firstReader.close();
+      ChangeOutput output = new ChangeOutput(writer.getFD(), path, false, cursorFile);
+      assertThatIOException().isThrownBy(() -> output.writeChanges(DELETION, "first"));
+    }
+
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      new ChangeOutput(pipe.getFD(), path, false, cursorFile).writeChanges(DELETION, "first");
+
+      assertThat(pipe.readLine()).contains("delete");
     }
   }
 
