@@ -9,8 +9,9 @@
 **Fix.** While lines are written to a pipe or socket, a file beside the cursor file holds its device and inode. A run that finds the file with the identity of its own output starts with a newline.
 A newline at every resume was rejected, because a strict consumer would fail on the empty line. With `--print-cursor` no file is written: the corrupted line is then the repeated cursor.
 
-A failed write deletes the file too. The first version kept it, and an independent test of the change showed that a strict consumer of a named pipe then failed at every restart.
+A failed write deletes the file too, unless the pipe retains unread bytes. The first version kept it, and an independent test of the change showed that a strict consumer of a named pipe then failed at every restart.
+The second always deleted it, and a further test showed a merged line in a named pipe that the shell kept open.
 
 **Cost.** One file is created and deleted for each batch, without a sync. A kill during a write can leave an empty line instead of a partial one.
 
-**Test.** `ChangeOutputTest.endsThePartialLineOfAnEarlierRunOnlyInTheSamePipe` and `printsNoEmptyLineToTheNextReaderOfABrokenPipe`.
+**Test.** `ChangeOutputTest.endsThePartialLineOfAnEarlierRunOnlyInTheSamePipe`, `endsThePartialLineThatABrokenPipeRetains` and `printsNoEmptyLineToTheNextReaderOfABrokenPipe`.

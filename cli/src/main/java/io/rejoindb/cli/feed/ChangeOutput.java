@@ -107,8 +107,12 @@ public final class ChangeOutput {
     }
     try {
       output.flush();
-    } finally {
-      deleteWriteMarker();
+    } catch (IOException failure) {
+      handleWriteFailure();
+      throw failure;
+    }
+    if (writeMarker != null) {
+      writeMarker.deleteFile();
     }
     updateDeliveredCursor();
   }
@@ -173,9 +177,9 @@ public final class ChangeOutput {
     return pipe == null ? 0 : pipe.available();
   }
 
-  /** Also follows a failed write, whose reader has gone: the next one has no partial line. */
-  private void deleteWriteMarker() throws IOException {
-    if (writeMarker != null) {
+  /** The reader has gone. The next one gets a partial line only if the pipe retains bytes. */
+  private void handleWriteFailure() throws IOException {
+    if (writeMarker != null && countUnreadBytes() == 0) {
       writeMarker.deleteFile();
     }
   }
@@ -189,7 +193,7 @@ public final class ChangeOutput {
     try {
       output.write(bytes);
     } catch (IOException failure) {
-      deleteWriteMarker();
+      handleWriteFailure();
       throw failure;
     }
     writtenBytes += bytes.length;

@@ -184,6 +184,25 @@ class ChangeOutputTest {
     }
   }
 
+  @Test
+  void endsThePartialLineThatABrokenPipeRetains(@TempDir Path directory) throws Exception {
+    Path path = createPipe(directory);
+    Path cursorFile = directory.resolve("cursor");
+    RandomAccessFile firstReader = new RandomAccessFile(path.toFile(), "rw");
+    try (FileOutputStream writer = new FileOutputStream(path.toFile())) {
+      firstReader.writeBytes("partial");
+      firstReader.close();
+      ChangeOutput output = new ChangeOutput(writer.getFD(), path, false, cursorFile);
+      assertThatIOException().isThrownBy(() -> output.writeChanges(DELETION, "first"));
+
+      try (RandomAccessFile reader = new RandomAccessFile(path.toFile(), "r")) {
+        new ChangeOutput(writer.getFD(), path, false, cursorFile).writeChanges(DELETION, "first");
+
+        assertThat(reader.readLine()).isEqualTo("partial");
+      }
+    }
+  }
+
   private static Path createPipe(Path directory) throws IOException, InterruptedException {
     Path path = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
