@@ -199,4 +199,6 @@ Each second reader wrote none of the changes that it judged, and only read them 
 | `CacheBypassingNameServiceTest` | Selects spellings by time, and covers a new client | As strict |
 | `ServerProcessTest` | The consistent copy above | As strict. The copies still precede the write. |
 | `SlotOperationsTest` | One edit dropped an assertion against advice that deletes rows, and a later one restored it | At least as strict as at da9be6f9 |
-| `ThreadedReplicaStorageTest` | A setup became a method | No second reader |
+| `ThreadedReplicaStorageTest` | A setup became a method | As strict |
+| `RenamedMemberTest` | `drain` must wait where it accepted earlier names | As strict |
+| The simulator's `Operator` | [Forces a history that has lost its majority](simulation-findings.md#a-member-that-never-joined-a-forced-history) | Acceptable, but looser in one case: it would hide a bug that returned a member to the ancestor history and so completed that majority. |
