@@ -12,6 +12,9 @@ A newline at every resume was rejected, because a strict consumer would fail on 
 A failed write deletes the file too, unless the pipe retains unread bytes. The first version kept it, and an independent test of the change showed that a strict consumer of a named pipe then failed at every restart.
 The second always deleted it, and a further test showed a merged line in a named pipe that the shell kept open.
 
+**What remains.** The kernel discards those unread bytes if no other process holds the pipe, and the next run then starts with an empty line. A strict consumer with a backlog can fail at every restart.
+That regression was kept, because a merged line loses a change. `printsNoEmptyLineAfterABrokenPipeHasDiscardedItsBacklog` is expected to fail.
+
 **Cost.** One file is created and deleted for each batch, without a sync. A kill during a write can leave an empty line instead of a partial one.
 
 **Test.** `ChangeOutputTest.endsThePartialLineOfAnEarlierRunOnlyInTheSamePipe`, `endsThePartialLineThatABrokenPipeRetains` and `printsNoEmptyLineToTheNextReaderOfABrokenPipe`.

@@ -203,6 +203,53 @@ class ChangeOutputTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/changes-partial-line-in-pipe.md",
+      withExceptions = AssertionError.class)
+  void printsNoEmptyLineAfterABrokenPipeHasDiscardedItsBacklog(@TempDir Path directory)
+      throws Exception {
+    Path path = createPipe(directory);
+    Path cursorFile = directory.resolve("cursor");
+    RandomAccessFile firstReader = new RandomAccessFile(path.toFile(), "rw");
+    try (FileOutputStream writer = new FileOutputStream(path.toFile())) {
+      ChangeOutput output = new ChangeOutput(writer.getFD(), path, false, cursorFile);
+      output.writeChanges(DELETION, "first");
+      firstReader.close();
+      assertThatIOException().isThrownBy(() -> output.writeChanges(DELETION, "second"));
+    }
+
+    try (RandomAccessFile pipe = new RandomAccessFile(path.toFile(), "rw")) {
+      new ChangeOutput(pipe.getFD(), path, false, cursorFile).writeChanges(DELETION, "first");
+
+      assertThat(pipe.readLine()).contains("delete");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restarted-pipe-reader-loses-lines.md",
+      withExceptions = AssertionError.class)
+  void cursorDoesNotPassTheBufferOfAKilledReader(@TempDir Path directory) throws Exception {
+    Path path = createPipe(directory);
+    RandomAccessFile firstReader = new RandomAccessFile(path.toFile(), "rw");
+    try (FileOutputStream writer = new FileOutputStream(path.toFile())) {
+      ChangeOutput output = new ChangeOutput(writer.getFD(), path, false, null);
+      output.writeChanges(List.of(), "start");
+      output.writeChanges(DELETION, "first");
+      assertThat(firstReader.readLine()).contains("delete");
+      assertThat(output.takeDeliveredCursor()).isEqualTo("start");
+      firstReader.close();
+
+      try (RandomAccessFile secondReader = new RandomAccessFile(path.toFile(), "r")) {
+        output.writeChanges(DELETION, "second");
+        assertThat(secondReader.readLine()).contains("delete");
+
+        assertThat(output.takeDeliveredCursor()).as("cursor after the lost buffer").isNull();
+      }
+    }
+  }
+
   private static Path createPipe(Path directory) throws IOException, InterruptedException {
     Path path = directory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
