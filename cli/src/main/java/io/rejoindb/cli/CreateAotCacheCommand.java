@@ -2,7 +2,7 @@ package io.rejoindb.cli;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.config.TextFiles;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

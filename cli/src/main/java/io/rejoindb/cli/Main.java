@@ -1,7 +1,7 @@
 package io.rejoindb.cli;
 
-import io.rejoindb.server.ServerMain;
 import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.lifecycle.ServerMain;
 import java.util.Locale;
 import java.util.Optional;
 

@@ -1,10 +1,11 @@
 package io.rejoindb.cli;
 
+import io.rejoindb.cli.options.ConfigOption;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.server.ServerMain;
 import io.rejoindb.server.ServerOptions;
+import io.rejoindb.server.lifecycle.ServerMain;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.rejoindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.cli.setup.KubernetesManifests;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;

@@ -10,7 +10,7 @@ import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package io.rejoindb.records;
 
-import io.rejoindb.records.serving.TaskLoop;
+import io.rejoindb.platform.concurrent.TaskLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

@@ -1,10 +1,10 @@
 package io.rejoindb.records;
 
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.keyspace.TokenPolicy;
-import io.rejoindb.records.serving.ServingOptions;
-import io.rejoindb.records.store.MemoryPlan;
+import io.rejoindb.store.MemoryPlan;
 import java.time.Duration;
 
 /**

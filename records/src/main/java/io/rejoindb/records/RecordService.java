@@ -13,26 +13,26 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.RequestService;
+import io.rejoindb.records.execution.ServingPort;
+import io.rejoindb.records.execution.ShadowService;
+import io.rejoindb.records.execution.Workers;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.SlotMover;
-import io.rejoindb.records.serving.RequestService;
-import io.rejoindb.records.serving.ServingPort;
-import io.rejoindb.records.serving.ShadowService;
-import io.rejoindb.records.serving.TaskLoop;
-import io.rejoindb.records.serving.Workers;
-import io.rejoindb.records.store.DigestStatus;
-import io.rejoindb.records.store.EntryPayload;
-import io.rejoindb.records.store.GroupState;
-import io.rejoindb.records.store.RocksStateStore;
-import io.rejoindb.records.store.RocksStoreFactory;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.RowView;
-import io.rejoindb.records.store.StoreListener;
-import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.state.StateStore;
+import io.rejoindb.store.DigestStatus;
+import io.rejoindb.store.EntryPayload;
+import io.rejoindb.store.GroupState;
+import io.rejoindb.store.RocksStateStore;
+import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.RowView;
+import io.rejoindb.store.StoreListener;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +78,7 @@ public final class RecordService {
    * @param coreLoop runs the write executor for as long as that takes little of its time
    * @param failureHandler is told, on any thread, that a request could not be executed, after which
    *     the replica must stop serving. It gets a {@link
-   *     io.rejoindb.storage.disk.CorruptDataException} for a failed checksum, another {@link
+   *     io.rejoindb.platform.disk.CorruptDataException} for a failed checksum, another {@link
    *     IOException} for a failed disk, and anything else for a bug.
    */
   public RecordService(

@@ -2,8 +2,8 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.serving.Workers;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.records.execution.Workers;
 import io.rejoindb.resp.Reply;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

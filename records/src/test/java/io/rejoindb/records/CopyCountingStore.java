@@ -1,15 +1,15 @@
 package io.rejoindb.records;
 
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.records.store.ForwardingCursor;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.RowStore;
-import io.rejoindb.records.store.RowView;
-import io.rejoindb.records.store.ScanOrder;
-import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.store.ForwardingCursor;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.RowStore;
+import io.rejoindb.store.RowView;
+import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.SnapshotPin;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;

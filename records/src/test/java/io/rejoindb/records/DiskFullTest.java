@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.platform.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

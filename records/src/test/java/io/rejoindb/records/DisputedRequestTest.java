@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.serving.ServingOptions;
-import io.rejoindb.records.serving.WatchSet;
-import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.WatchSet;
+import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

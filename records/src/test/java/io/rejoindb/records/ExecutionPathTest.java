@@ -3,8 +3,8 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.records.command.CommandTable;
-import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.store.RowFamily;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.moves.MoveRequest;
-import io.rejoindb.records.serving.ServingOptions;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.ChangeBatch;
 import org.junit.jupiter.api.Test;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.Timeline;
-import io.rejoindb.records.serving.ServingOptions;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,9 +4,9 @@ import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.records.serving.ServingOptions;
-import io.rejoindb.records.serving.Workers;
-import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.Workers;
+import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

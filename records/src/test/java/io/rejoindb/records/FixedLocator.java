@@ -1,7 +1,7 @@
 package io.rejoindb.records;
 
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.records.serving.LeaderLocator;
+import io.rejoindb.records.routing.LeaderLocator;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.function.IntFunction;

@@ -2,14 +2,14 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.platform.memory.MemoryUse;
+import io.rejoindb.records.execution.Workers;
 import io.rejoindb.records.keyspace.ChunkedValue;
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.memory.MemoryUse;
-import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.serving.WatchSet;
-import io.rejoindb.records.serving.Workers;
-import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.WatchSet;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.records.keyspace.TokenPolicy;
-import io.rejoindb.records.serving.Request;
+import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;

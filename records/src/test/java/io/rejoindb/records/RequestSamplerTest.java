@@ -3,8 +3,8 @@ package io.rejoindb.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.serving.RequestSampler;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.RequestSampler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

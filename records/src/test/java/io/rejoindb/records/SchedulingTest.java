@@ -2,11 +2,11 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.memory.MemoryUse;
-import io.rejoindb.records.memory.Reservation;
-import io.rejoindb.records.serving.Workers;
-import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.platform.memory.MemoryUse;
+import io.rejoindb.platform.memory.Reservation;
+import io.rejoindb.records.execution.Workers;
+import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.records.execution.ShadowService;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
-import io.rejoindb.records.serving.ShadowService;
-import io.rejoindb.records.store.CacheMissException;
-import io.rejoindb.records.store.RowStore;
+import io.rejoindb.store.CacheMissException;
+import io.rejoindb.store.RowStore;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.records.execution.Workers;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.serving.Workers;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.rejoindb.records;
 
-import io.rejoindb.records.serving.TaskLoop;
+import io.rejoindb.platform.concurrent.TaskLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.execution.RecordPipeline;
+import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.keyspace.TokenResult;
-import io.rejoindb.records.serving.RecordPipeline;
-import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.serving.RequestService;
+import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.rejoindb.records;
 
-import io.rejoindb.records.serving.TaskLoop;
+import io.rejoindb.platform.concurrent.TaskLoop;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
-import io.rejoindb.records.serving.ServingOptions;
-import io.rejoindb.records.store.GroupState;
+import io.rejoindb.store.GroupState;
 import java.time.Duration;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;

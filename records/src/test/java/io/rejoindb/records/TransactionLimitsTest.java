@@ -4,10 +4,10 @@ import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.serving.Workers;
-import io.rejoindb.records.store.RowFamily;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.records.execution.Workers;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

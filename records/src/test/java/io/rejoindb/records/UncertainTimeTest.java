@@ -2,8 +2,8 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.serving.ServingOptions;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.List;

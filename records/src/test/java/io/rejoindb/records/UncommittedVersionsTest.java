@@ -2,9 +2,9 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.WriterHandle;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.records.serving.Workers;
-import io.rejoindb.records.serving.WriterHandle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
-import io.rejoindb.records.store.RowFamily;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowFamily;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

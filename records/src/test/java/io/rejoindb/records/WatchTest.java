@@ -3,8 +3,8 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.port.ProposalCallback;
-import io.rejoindb.records.serving.Request;
-import io.rejoindb.records.serving.WatchSet;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.WatchSet;
 import io.rejoindb.resp.HashSlots;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

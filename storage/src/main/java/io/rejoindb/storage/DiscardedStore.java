@@ -2,8 +2,10 @@ package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.disk.ChecksummedFile;
+import io.rejoindb.storage.file.ChecksummedFile;
 import io.rejoindb.storage.image.ImageUnavailableException;
+import io.rejoindb.storage.state.AppliedState;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

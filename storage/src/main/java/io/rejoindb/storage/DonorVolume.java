@@ -3,7 +3,7 @@ package io.rejoindb.storage;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogSummary;
-import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.storage.identity.Identity;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
@@ -13,6 +13,8 @@ import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.storage.image.LocalImage;
 import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.storage.log.LogReader;
+import io.rejoindb.storage.state.AppliedState;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,13 @@ package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.storage.image.LocalImage;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogRange;
+import io.rejoindb.storage.state.StateStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Predicate;

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.storage.log.LogReader;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

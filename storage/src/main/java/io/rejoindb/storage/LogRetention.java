@@ -2,6 +2,7 @@ package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.storage.log.Log;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

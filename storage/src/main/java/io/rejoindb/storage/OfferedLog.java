@@ -2,7 +2,7 @@ package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.LogSummary;
-import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.storage.identity.Identity;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRefusedException;

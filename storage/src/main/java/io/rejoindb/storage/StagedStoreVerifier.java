@@ -1,6 +1,8 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.storage.state.AppliedState;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rejoindb.consensus.model.LogEntry;
-import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeRefusedException;
 import java.io.IOException;

@@ -10,7 +10,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.log.LogOptions;
 import io.rejoindb.storage.log.LogReader;

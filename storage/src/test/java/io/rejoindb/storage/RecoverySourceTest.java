@@ -12,7 +12,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.storage.image.ImageSource;
 import java.io.IOException;
 import java.nio.file.Files;

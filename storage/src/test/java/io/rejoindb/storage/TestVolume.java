@@ -6,7 +6,7 @@ import static io.rejoindb.storage.Fixtures.SMALL;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.Closeable;
 import java.io.IOException;

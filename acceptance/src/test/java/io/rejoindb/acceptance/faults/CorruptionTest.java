@@ -15,7 +15,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Treatment;

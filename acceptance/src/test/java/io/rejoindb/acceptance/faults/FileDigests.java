@@ -1,6 +1,6 @@
 package io.rejoindb.acceptance.faults;
 
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;

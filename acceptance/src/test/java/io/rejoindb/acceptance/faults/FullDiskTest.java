@@ -12,7 +12,7 @@ import io.rejoindb.acceptance.fixture.Launchers;
 import io.rejoindb.acceptance.fixture.SmallFileSystem;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;

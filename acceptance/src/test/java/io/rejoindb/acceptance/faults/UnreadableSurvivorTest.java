@@ -8,7 +8,7 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ReadFaults;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.nio.file.Path;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
-import io.rejoindb.cli.transfer.RecordImport;
-import io.rejoindb.cli.transfer.RecordWriter;
+import io.rejoindb.backup.export.RecordImport;
+import io.rejoindb.backup.export.RecordWriter;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;

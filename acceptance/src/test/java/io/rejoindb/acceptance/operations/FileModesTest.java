@@ -7,7 +7,7 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Launchers;
 import io.rejoindb.client.Commands;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;

@@ -59,7 +59,7 @@ public final class OwnershipSurvey {
   }
 
   /** Polls all groups until {@code findObstacle} names nothing to wait for. */
-  static OwnershipSurvey waitUntil(
+  public static OwnershipSurvey waitUntil(
       AdminClient client, Function<OwnershipSurvey, Optional<String>> findObstacle, Poller poller) {
     return waitUntil(client, groups -> surveyGroups(client, groups), findObstacle, poller);
   }
@@ -149,7 +149,7 @@ public final class OwnershipSurvey {
   }
 
   /** Describes those of {@code slots} that no group owns. */
-  Optional<String> describeMissingOwners(SlotSet slots) {
+  public Optional<String> describeMissingOwners(SlotSet slots) {
     SlotSet unowned =
         slots.subtract(
             new SlotSet(
@@ -175,25 +175,25 @@ public final class OwnershipSurvey {
   }
 
   /** Returns the groups that have a leader, in order. */
-  Set<GroupId> getGroups() {
+  public Set<GroupId> getGroups() {
     return reports.keySet();
   }
 
-  boolean hasLeader(GroupId group) {
+  public boolean hasLeader(GroupId group) {
     return reports.containsKey(group);
   }
 
-  Observation getLeader(GroupId group) {
+  public Observation getLeader(GroupId group) {
     return requireNonNull(views.get(group)).findLeader().orElseThrow().observation();
   }
 
   /** Returns the data members that have an address, whether or not they answered. */
-  List<Observation> getReplicas(GroupId group) {
+  public List<Observation> getReplicas(GroupId group) {
     return requireNonNull(views.get(group))
         .findDataObservations(replica -> replica.address() != null);
   }
 
-  SlotOwnership getOwnership(GroupId group) {
+  public SlotOwnership getOwnership(GroupId group) {
     return requireNonNull(reports.get(group)).ownership();
   }
 

@@ -8,6 +8,7 @@ import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.GroupAdder;
+import io.rejoindb.admin.operation.GroupRemover;
 import io.rejoindb.admin.operation.MemberReplacer;
 import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;

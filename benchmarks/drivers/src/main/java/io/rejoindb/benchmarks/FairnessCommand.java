@@ -1,8 +1,9 @@
 package io.rejoindb.benchmarks;
 
+import io.rejoindb.benchmarks.cluster.TemporaryCluster;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.hostile.HeavyInput;
 import io.rejoindb.testbed.hostile.HeavyInputRunner;

@@ -3,7 +3,8 @@ package io.rejoindb.benchmarks;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.benchmarks.cluster.TemporaryCluster;
+import io.rejoindb.platform.disk.Directories;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

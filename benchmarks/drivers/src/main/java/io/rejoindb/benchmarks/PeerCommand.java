@@ -5,7 +5,7 @@ import io.rejoindb.benchmarks.peer.EtcdCluster;
 import io.rejoindb.benchmarks.peer.JraftCluster;
 import io.rejoindb.benchmarks.peer.MongoCluster;
 import io.rejoindb.benchmarks.peer.PeerCluster;
-import io.rejoindb.cli.BenchOptions;
+import io.rejoindb.cli.testbed.BenchOptions;
 import io.rejoindb.testbed.bench.BenchException;
 import io.rejoindb.testbed.load.LoadOptions.WorkloadKind;
 import java.io.IOException;

@@ -1,11 +1,12 @@
 package io.rejoindb.benchmarks;
 
 import io.rejoindb.benchmarks.RollbackExperiment.Result;
+import io.rejoindb.benchmarks.cluster.TemporaryCluster;
 import io.rejoindb.benchmarks.peer.EtcdClient;
 import io.rejoindb.benchmarks.peer.EtcdCluster;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.bench.LocalBenchCluster;
-import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.load.ClientSender;
 import io.rejoindb.testbed.load.ClusterClients;

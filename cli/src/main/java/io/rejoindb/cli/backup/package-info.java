@@ -1,2 +1,2 @@
-/** Online backup of a cluster to a directory, and restore as a cluster with a new identity. */
+/** The commands that back up, archive, restore, export and import. */
 package io.rejoindb.cli.backup;

@@ -2,6 +2,7 @@ package io.rejoindb.cli.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.backup.export.ChangeJson;
 import io.rejoindb.client.FeedTransaction;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.clock;
 
+import io.rejoindb.consensus.model.AgreedTime;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's source of the {@link AgreedTime}. Any thread may call it, and it never blocks. */

@@ -15,7 +15,7 @@ public final class FollowerClock {
   }
 
   /** Takes the sample of a response, and returns whether that changed the measurement. */
-  boolean recordSample(Message.@Nullable ClockSample sample, LocalClock clock) {
+  public boolean recordSample(Message.@Nullable ClockSample sample, LocalClock clock) {
     boolean isFirstAnswer = !answered;
     if (sample == null) {
       answered = true;
@@ -37,22 +37,22 @@ public final class FollowerClock {
     return !offsets.equals(previous);
   }
 
-  boolean hasAnswered() {
+  public boolean hasAnswered() {
     return answered;
   }
 
   /** Returns null until the follower has answered, and always if its protocol has no samples. */
-  @Nullable OffsetRange findOffsets() {
+  public @Nullable OffsetRange findOffsets() {
     return offsets;
   }
 
-  void updateSkew(long medianOffsetMicros) {
+  public void updateSkew(long medianOffsetMicros) {
     if (offsets != null) {
       skewMicros = offsets.getDistanceFrom(medianOffsetMicros);
     }
   }
 
-  void reset() {
+  public void reset() {
     answered = false;
     offsets = null;
   }

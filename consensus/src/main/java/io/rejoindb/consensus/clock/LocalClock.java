@@ -1,6 +1,10 @@
 package io.rejoindb.consensus.clock;
 
+import static io.rejoindb.consensus.model.ClockReadings.isDiscontinuity;
+import static io.rejoindb.consensus.model.ClockReadings.toMicros;
+
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.WallClock;
@@ -13,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * minus this member's uptime, and so is constant for a clock that runs evenly.
  */
 public final class LocalClock {
-  private static final long NANOS_PER_MICRO = 1000;
-
   private final ReplicaListener listener;
   private final WallClock wallClock;
   private final Timing timing;
@@ -66,7 +68,7 @@ public final class LocalClock {
     return skewMicros;
   }
 
-  void setSkewMicros(long newSkewMicros) {
+  public void setSkewMicros(long newSkewMicros) {
     skewMicros = newSkewMicros;
     listener.onClockSkewMeasured(newSkewMicros);
   }
@@ -76,15 +78,15 @@ public final class LocalClock {
   }
 
   /** Returns the uptime at the last discontinuity. Offsets measured before it are invalid. */
-  long getContinuousSinceMicros() {
+  public long getContinuousSinceMicros() {
     return continuousSinceMicros;
   }
 
-  long getOffsetMicros() {
+  public long getOffsetMicros() {
     return wallMicros - getUptimeMicros();
   }
 
-  ClockAgreement createAgreement(OffsetRange offsets) {
+  public ClockAgreement createAgreement(OffsetRange offsets) {
     return new ClockAgreement(
         monotonicNanos,
         wallMicros,
@@ -95,19 +97,5 @@ public final class LocalClock {
 
   private long getMaxGapNanos() {
     return timing.electionTimeout();
-  }
-
-  /**
-   * Returns whether the time between two readings is unknown. A stall looks like a jump of both
-   * clocks, and a suspended machine like a jump of the wall clock.
-   */
-  static boolean isDiscontinuity(long elapsedNanos, long elapsedWallMicros, long maxGapNanos) {
-    return elapsedNanos < 0
-        || elapsedNanos > maxGapNanos
-        || elapsedWallMicros > toMicros(maxGapNanos);
-  }
-
-  static long toMicros(long nanos) {
-    return nanos / NANOS_PER_MICRO;
   }
 }

@@ -1,7 +1,7 @@
 package io.rejoindb.consensus.clock;
 
 /** Inclusive bounds on the offset of a wall clock from the leader's uptime. */
-record OffsetRange(long minMicros, long maxMicros) {
+public record OffsetRange(long minMicros, long maxMicros) {
   /** Narrows this range by a later one. If they are disjoint, the clock has moved. */
   OffsetRange refine(OffsetRange later) {
     long min = Math.max(minMicros, later.minMicros);

@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The clocks of the live data voters, the leader's included, and what follows from them. */
-final class VoterClocks {
+public final class VoterClocks {
   /** Clocks that differ by less may be treated as equal. */
   private static final long TOLERANCE_MICROS = 50_000;
 
@@ -18,14 +18,14 @@ final class VoterClocks {
   private boolean answerPending;
 
   /** Starts with the leader's clock. {@code majority} is that of the data seats. */
-  VoterClocks(int majority, long ownOffsetMicros) {
+  public VoterClocks(int majority, long ownOffsetMicros) {
     this.majority = majority;
     this.ownOffsetMicros = ownOffsetMicros;
     ranges.add(new OffsetRange(ownOffsetMicros, ownOffsetMicros));
   }
 
   /** Adds a voter that has answered; {@code offsets} is null if its protocol has no samples. */
-  void addAnswer(@Nullable OffsetRange offsets) {
+  public void addAnswer(@Nullable OffsetRange offsets) {
     if (offsets == null) {
       unmeasurableCount++;
     } else {
@@ -33,7 +33,7 @@ final class VoterClocks {
     }
   }
 
-  void addPendingAnswer() {
+  public void addPendingAnswer() {
     answerPending = true;
   }
 
@@ -42,7 +42,7 @@ final class VoterClocks {
    * null if more answers are needed. While unmeasurable voters are needed for a majority, all
    * measured clocks take its role.
    */
-  @Nullable OffsetRange findAgreedOffsets() {
+  public @Nullable OffsetRange findAgreedOffsets() {
     if (ranges.size() + unmeasurableCount < majority || (answerPending && !isConclusive())) {
       return null;
     }
@@ -53,7 +53,7 @@ final class VoterClocks {
   }
 
   /** Returns the offset from which skews are measured. Of two in the middle, the leader's wins. */
-  long getMedianOffset() {
+  public long getMedianOffset() {
     return Math.clamp(
         ownOffsetMicros,
         selectValue(this::estimateOffset, (ranges.size() - 1) / 2),

@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.leader;
 
-import io.rejoindb.consensus.clock.ClockQuorum;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Message;

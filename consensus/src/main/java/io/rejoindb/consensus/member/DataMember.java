@@ -1,7 +1,6 @@
 package io.rejoindb.consensus.member;
 
 import io.rejoindb.consensus.bootstrap.PlanActivation;
-import io.rejoindb.consensus.clock.ClockQuorum;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
 import io.rejoindb.consensus.election.CandidateOrder;
@@ -9,6 +8,7 @@ import io.rejoindb.consensus.health.HealthMonitor;
 import io.rejoindb.consensus.health.LeaderHealth;
 import io.rejoindb.consensus.health.PeerProber;
 import io.rejoindb.consensus.health.ProbeSchedule;
+import io.rejoindb.consensus.leader.ClockQuorum;
 import io.rejoindb.consensus.leader.Handover;
 import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.leader.Leadership;

@@ -2,10 +2,10 @@ package io.rejoindb.consensus.member;
 
 import io.rejoindb.consensus.leader.Leadership;
 import io.rejoindb.consensus.log.LogView;
+import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.StandbyHint;

@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.port;
 
-import io.rejoindb.consensus.clock.ClockAgreement;
+import io.rejoindb.consensus.model.ClockAgreement;
+import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.rejoindb.consensus.status;
 
+import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.port.LeaderHint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

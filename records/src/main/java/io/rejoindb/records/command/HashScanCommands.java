@@ -2,13 +2,13 @@ package io.rejoindb.records.command;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.HashReplies.Content;
 import io.rejoindb.records.keyspace.KeyspaceReader;
-import io.rejoindb.records.reply.ReplySizes;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
 import java.util.AbstractList;

@@ -2,6 +2,7 @@ package io.rejoindb.records.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.records.command.Command.KeyPositions;
 import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.HashReplies;
@@ -10,12 +11,11 @@ import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.ValueReplies;
-import io.rejoindb.records.reply.ReplySizes;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,10 +4,10 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.keyspace.RowKeys;
 import io.rejoindb.records.keyspace.StoredRecord;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.util.LinkedHashMap;
 
 /**

@@ -1,8 +1,8 @@
 package io.rejoindb.records.feed;
 
 import io.rejoindb.records.keyspace.RowKeys;
-import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.store.RowKey;
 import java.util.Arrays;
 
 /**

@@ -1,12 +1,12 @@
 package io.rejoindb.records.feed;
 
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.RowKeys;
-import io.rejoindb.records.memory.MemoryBudget;
-import io.rejoindb.records.memory.MemoryUse;
-import io.rejoindb.records.store.RowView;
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.store.RowView;
 import java.util.Arrays;
 import java.util.function.Consumer;
 

@@ -4,9 +4,9 @@ import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.records.store.EntryAnnotation;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowOverlay;
+import io.rejoindb.store.EntryAnnotation;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowOverlay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

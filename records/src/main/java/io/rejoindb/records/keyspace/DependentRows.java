@@ -1,8 +1,8 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

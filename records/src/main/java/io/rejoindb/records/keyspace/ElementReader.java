@@ -1,8 +1,8 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;

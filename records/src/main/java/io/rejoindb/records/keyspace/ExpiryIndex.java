@@ -1,13 +1,13 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowOverlay;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,10 +1,10 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowOverlay;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.ScanOrder;
 import java.util.List;
 
 /**

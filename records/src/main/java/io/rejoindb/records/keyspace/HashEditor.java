@@ -2,9 +2,9 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.store.EntryAnnotation;
-import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.feed.HashField;
+import io.rejoindb.store.EntryAnnotation;
+import io.rejoindb.store.RowKey;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -2,12 +2,12 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.reply.ReplySizes;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.resp.feed.HashField;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ListIterator;

@@ -1,9 +1,9 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.util.List;
 import java.util.function.BiPredicate;
 

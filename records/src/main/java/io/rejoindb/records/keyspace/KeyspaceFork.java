@@ -2,8 +2,8 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.consensus.clock.AgreedTime;
-import io.rejoindb.records.store.RowReader;
+import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.store.RowReader;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowKey;
+import io.rejoindb.store.RowKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowReader;
+import io.rejoindb.store.RowReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

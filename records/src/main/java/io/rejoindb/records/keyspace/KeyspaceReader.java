@@ -2,19 +2,19 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.consensus.clock.AgreedTime;
-import io.rejoindb.records.reply.ReplySizes;
-import io.rejoindb.records.store.ConcatenatedCursor;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.ScanOrder;
-import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.ConcatenatedCursor;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.SnapshotPin;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -299,7 +299,7 @@ public class KeyspaceReader {
             && resources.tryReserve(bytes + HEADROOM_BYTES));
   }
 
-  /** See {@link io.rejoindb.records.store.RowOverlay#tryCountCopy}. */
+  /** See {@link io.rejoindb.store.RowOverlay#tryCountCopy}. */
   boolean tryCountCopy(RowKey key, int length) {
     return false;
   }

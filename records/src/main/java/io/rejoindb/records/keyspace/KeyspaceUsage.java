@@ -1,6 +1,6 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowReader;
+import io.rejoindb.store.RowReader;
 
 /**
  * The size of a keyspace, for monitoring.

@@ -1,9 +1,9 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.consensus.clock.AgreedTime;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
 import java.util.List;
 
 /** The rows and the clock as a command saw them, from which the rest of its reply is read. */

@@ -1,7 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
 import java.util.function.Predicate;
 
 /**

@@ -2,7 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.store.EntryAnnotation;
+import io.rejoindb.store.EntryAnnotation;
 
 /** Gives the value of a record to another key. */
 public final class RecordCopies {

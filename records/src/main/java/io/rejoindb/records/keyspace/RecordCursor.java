@@ -1,6 +1,6 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowCursor;
+import io.rejoindb.store.RowCursor;
 import org.jspecify.annotations.Nullable;
 
 /** A scan of records that skips expired ones, and copies a value only on request. */

@@ -1,9 +1,9 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.memory.Reservation;
-import io.rejoindb.records.reply.ReplySizes;
-import io.rejoindb.records.store.SnapshotPin;
+import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.SnapshotPin;
 import org.jspecify.annotations.Nullable;
 
 /** The memory and the snapshot that one reply holds, from its execution until it is encoded. */

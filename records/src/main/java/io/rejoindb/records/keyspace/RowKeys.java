@@ -1,10 +1,10 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.StagingSpans;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.StagingSpans;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

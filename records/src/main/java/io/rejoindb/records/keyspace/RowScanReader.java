@@ -2,10 +2,10 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads elements from the rows of one range, in ascending order, with no cursor between slices. */

@@ -1,12 +1,12 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.ScanOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -3,12 +3,12 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.records.store.RocksStateStore;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.RowReader;
-import io.rejoindb.records.store.ScanOrder;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.store.RocksStateStore;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.ScanOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.store.RowKey;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowOverlay;
-import io.rejoindb.records.store.RowReader;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.RowReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,12 +3,12 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.GroupSettings;
-import io.rejoindb.records.store.RowCursor;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowOverlay;
-import io.rejoindb.records.store.RowRange;
-import io.rejoindb.records.store.ScanOrder;
+import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.ScanOrder;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

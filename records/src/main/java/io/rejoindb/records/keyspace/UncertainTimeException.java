@@ -1,6 +1,6 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.resp.Reply;
 
 /**

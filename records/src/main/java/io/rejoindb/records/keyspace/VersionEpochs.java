@@ -2,11 +2,11 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.records.store.RocksStoreFactory;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowOverlay;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowOverlay;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

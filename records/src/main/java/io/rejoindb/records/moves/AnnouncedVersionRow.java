@@ -4,8 +4,8 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.VersionEpochs;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
 import java.nio.ByteBuffer;
 
 /**

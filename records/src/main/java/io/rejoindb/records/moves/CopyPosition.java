@@ -3,7 +3,7 @@ package io.rejoindb.records.moves;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.records.store.RowKey;
+import io.rejoindb.store.RowKey;
 
 /**
  * How far a copy has come: the target's rows below {@code nextKey} have every change of the

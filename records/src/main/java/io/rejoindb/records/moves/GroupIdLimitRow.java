@@ -2,8 +2,8 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
 import java.nio.ByteBuffer;
 
 /**

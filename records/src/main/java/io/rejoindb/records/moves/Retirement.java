@@ -4,8 +4,8 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.records.store.RowFamily;
-import io.rejoindb.records.store.RowKey;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
 import org.jspecify.annotations.Nullable;
 
 /**

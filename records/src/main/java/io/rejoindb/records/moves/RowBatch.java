@@ -1,8 +1,8 @@
 package io.rejoindb.records.moves;
 
 import io.rejoindb.records.keyspace.TokenTable;
-import io.rejoindb.records.store.RowKey;
-import io.rejoindb.records.store.RowRange;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

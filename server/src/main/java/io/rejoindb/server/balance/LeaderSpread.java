@@ -4,7 +4,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
-import io.rejoindb.server.gossip.GroupView;
+import io.rejoindb.topology.GroupView;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

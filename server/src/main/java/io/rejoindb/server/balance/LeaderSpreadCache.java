@@ -2,7 +2,7 @@ package io.rejoindb.server.balance;
 
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.port.LeaderCounter;
-import io.rejoindb.server.gossip.Topology;
+import io.rejoindb.topology.Topology;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LeaderSpread} of the latest gossiped views. Only the core thread may use it. */

@@ -2,14 +2,14 @@ package io.rejoindb.server.core;
 
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.rejoindb.consensus.Replica;
-import io.rejoindb.consensus.clock.ClockAgreement;
+import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.LeaderCounter;
-import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ProposalCallback;

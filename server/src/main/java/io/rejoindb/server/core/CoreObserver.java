@@ -1,6 +1,6 @@
 package io.rejoindb.server.core;
 
-import io.rejoindb.consensus.clock.ClockAgreement;
+import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.server.node.CoreView;
 import org.jspecify.annotations.Nullable;

@@ -2,13 +2,13 @@ package io.rejoindb.server.http;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
-import io.rejoindb.server.frontend.FrontendMetrics;
-import io.rejoindb.server.gossip.GossipTraffic;
+import io.rejoindb.frontend.FrontendMetrics;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.server.volume.VolumeVerifier;
 import io.rejoindb.storage.CorruptLog;
+import io.rejoindb.topology.GossipTraffic;
 import java.util.Optional;
 
 /** The counters of a process's parts. A part that does not exist at present gives nothing. */

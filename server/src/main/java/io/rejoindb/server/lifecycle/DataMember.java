@@ -10,7 +10,7 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.clock.ClockAgreement;
+import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
@@ -23,30 +23,25 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.frontend.Authenticator;
+import io.rejoindb.frontend.Frontend;
+import io.rejoindb.frontend.FrontendMetrics;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
+import io.rejoindb.records.execution.ServingPort;
 import io.rejoindb.records.keyspace.TokenPolicy;
-import io.rejoindb.records.serving.ServingPort;
-import io.rejoindb.records.store.GroupState;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.balance.LeaderBalancer;
 import io.rejoindb.server.balance.LeaderSpreadCache;
 import io.rejoindb.server.core.Core;
 import io.rejoindb.server.core.CoreObserver;
-import io.rejoindb.server.frontend.Frontend;
-import io.rejoindb.server.frontend.FrontendMetrics;
-import io.rejoindb.server.gossip.Gossip;
-import io.rejoindb.server.gossip.GossipTraffic;
-import io.rejoindb.server.gossip.Topology;
 import io.rejoindb.server.moves.MoveHost;
 import io.rejoindb.server.moves.MoveLogger;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.standby.ForwardingLinks;
 import io.rejoindb.server.standby.StandbyWarmer;
-import io.rejoindb.server.transport.NettyTaskLoop;
-import io.rejoindb.server.transport.PeerConnector;
-import io.rejoindb.server.transport.Purpose;
 import io.rejoindb.server.volume.LogServer;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
@@ -55,9 +50,15 @@ import io.rejoindb.server.volume.VolumeVerifier;
 import io.rejoindb.storage.CorruptLog;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
-import io.rejoindb.storage.disk.LocalDisk;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.store.GroupState;
+import io.rejoindb.topology.Gossip;
+import io.rejoindb.topology.GossipTraffic;
+import io.rejoindb.topology.Topology;
+import io.rejoindb.transport.NettyTaskLoop;
+import io.rejoindb.transport.PeerConnector;
+import io.rejoindb.transport.Purpose;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -122,7 +123,16 @@ final class DataMember implements Member {
     records.addOwnershipListener(
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))
             ::onOwnershipChanged);
-    frontend = Frontend.create(node, topology, records, node.getSecurity()::secureInbound);
+    frontend =
+        Frontend.create(
+            node.getConfig().getClusterId(),
+            new Authenticator(
+                node.getSecrets()::getPasswordHashes, node.isAuthenticationRequired()),
+            topology,
+            new NodeReplica(node, topology.getOwnGroup()),
+            records.getRequestService(),
+            node.getEventLoop(),
+            node.getSecurity()::secureInbound);
     node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
     moveHost =
         new MoveHost(

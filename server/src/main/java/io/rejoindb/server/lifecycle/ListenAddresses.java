@@ -8,7 +8,7 @@ import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ServerOptions;
-import io.rejoindb.server.transport.UncachedDns;
+import io.rejoindb.transport.UncachedDns;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -9,7 +9,7 @@ import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.server.http.HttpChannelInitializer;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.NodeState;
-import io.rejoindb.server.transport.Channels;
+import io.rejoindb.transport.Channels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

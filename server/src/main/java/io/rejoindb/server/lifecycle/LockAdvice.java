@@ -1,6 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.server.http.MetricSources;
-import io.rejoindb.storage.disk.LocalDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

@@ -2,10 +2,10 @@ package io.rejoindb.server.lifecycle;
 
 import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.platform.disk.VolumeLockedException;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
-import io.rejoindb.storage.disk.LocalDisk;
-import io.rejoindb.storage.disk.VolumeLockedException;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
 import java.io.IOException;

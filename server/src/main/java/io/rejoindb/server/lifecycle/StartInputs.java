@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ServerOptions;
-import io.rejoindb.server.transport.TransportSecurity;
+import io.rejoindb.transport.TransportSecurity;
 import java.util.List;
 
 /** What a process needs from its files and from DNS before it binds a port or opens its volume. */

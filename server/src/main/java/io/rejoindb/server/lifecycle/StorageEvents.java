@@ -2,12 +2,12 @@ package io.rejoindb.server.lifecycle;
 
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.platform.disk.QuotaExceededException;
+import io.rejoindb.platform.disk.ReadErrors;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.volume.StorageListener;
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.QuotaExceededException;
-import io.rejoindb.storage.disk.ReadErrors;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

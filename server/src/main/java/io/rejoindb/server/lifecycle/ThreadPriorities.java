@@ -1,6 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.storage.disk.NiceValues;
+import io.rejoindb.platform.disk.NiceValues;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.rejoindb.server.network;
 
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.Reachability;
-import io.rejoindb.server.transport.PeerTransport;
-import io.rejoindb.server.transport.ProcessInfo;
-import io.rejoindb.server.transport.Purpose;
+import io.rejoindb.transport.PeerTransport;
+import io.rejoindb.transport.ProcessInfo;
+import io.rejoindb.transport.Purpose;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;

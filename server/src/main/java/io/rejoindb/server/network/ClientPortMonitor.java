@@ -1,6 +1,6 @@
 package io.rejoindb.server.network;
 
-import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.transport.PeerTransport;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
-import io.rejoindb.server.transport.WireFields;
+import io.rejoindb.transport.WireFields;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

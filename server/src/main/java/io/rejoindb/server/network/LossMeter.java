@@ -2,7 +2,7 @@ package io.rejoindb.server.network;
 
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.rejoindb.storage.disk.SocketOptions;
+import io.rejoindb.platform.disk.SocketOptions;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;

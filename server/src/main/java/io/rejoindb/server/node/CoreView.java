@@ -1,8 +1,8 @@
 package io.rejoindb.server.node;
 
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.port.LeaderHint;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import org.jspecify.annotations.Nullable;

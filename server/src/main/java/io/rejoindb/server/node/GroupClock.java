@@ -1,8 +1,8 @@
 package io.rejoindb.server.node;
 
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.clock.AgreedTime;
-import io.rejoindb.consensus.clock.ClockAgreement;
+import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.consensus.model.ClockAgreement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;

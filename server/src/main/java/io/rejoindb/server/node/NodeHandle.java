@@ -10,7 +10,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.server.transport.PeerTransport;
+import io.rejoindb.transport.PeerTransport;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

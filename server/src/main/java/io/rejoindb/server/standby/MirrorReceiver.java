@@ -2,10 +2,10 @@ package io.rejoindb.server.standby;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.rejoindb.records.serving.ShadowService;
-import io.rejoindb.server.frontend.Frontend;
-import io.rejoindb.server.frontend.FrontendCounter;
-import io.rejoindb.server.frontend.ShadowFrontend;
+import io.rejoindb.frontend.Frontend;
+import io.rejoindb.frontend.FrontendCounter;
+import io.rejoindb.frontend.ShadowFrontend;
+import io.rejoindb.records.execution.ShadowService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -2,11 +2,14 @@ package io.rejoindb.server.volume;
 
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.ImageProvider;
-import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.ChunkRequest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
+import io.rejoindb.transfer.FrameConnection;
+import io.rejoindb.transfer.ImageMessage;
+import io.rejoindb.transfer.TransferPacer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.platform.disk.CorruptDataException;
 import org.jspecify.annotations.Nullable;
 
 /**

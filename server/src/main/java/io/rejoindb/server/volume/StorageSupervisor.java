@@ -1,8 +1,8 @@
 package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.port.FetchResult;
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.platform.disk.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.rejoindb.server.volume;
 
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.Volume;
-import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

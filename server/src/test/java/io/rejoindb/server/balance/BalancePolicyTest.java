@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
-import io.rejoindb.server.gossip.GroupView;
+import io.rejoindb.topology.GroupView;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

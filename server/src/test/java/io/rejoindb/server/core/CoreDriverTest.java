@@ -21,7 +21,7 @@ import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ReplicaListener;
-import io.rejoindb.server.transport.Channels;
+import io.rejoindb.transport.Channels;
 import java.lang.reflect.Proxy;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

@@ -17,7 +17,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;
-import io.rejoindb.server.transport.TestAddresses;
+import io.rejoindb.transport.TestAddresses;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

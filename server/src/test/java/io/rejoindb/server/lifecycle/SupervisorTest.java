@@ -3,13 +3,13 @@ package io.rejoindb.server.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.node.EventLog;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.volume.StorageMetrics;
-import io.rejoindb.storage.disk.LocalDisk;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Map;

@@ -7,7 +7,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.ReferenceCountUtil;
-import io.rejoindb.server.transport.TransportSecurity;
+import io.rejoindb.transport.TransportSecurity;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.rejoindb.server.transport.Channels;
-import io.rejoindb.server.transport.FrameHandler;
+import io.rejoindb.transport.Channels;
+import io.rejoindb.transport.FrameHandler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -2,6 +2,7 @@ package io.rejoindb.server.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.transfer.ChunkWindow;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

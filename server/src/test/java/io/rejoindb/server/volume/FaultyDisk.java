@@ -1,12 +1,12 @@
 package io.rejoindb.server.volume;
 
-import io.rejoindb.storage.AppliedState;
-import io.rejoindb.storage.StateStore;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.Disk.OpenMode;
-import io.rejoindb.storage.disk.DiskFile;
-import io.rejoindb.storage.disk.DiskFullException;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.Disk.OpenMode;
+import io.rejoindb.platform.disk.DiskFile;
+import io.rejoindb.platform.disk.DiskFullException;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.storage.state.AppliedState;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

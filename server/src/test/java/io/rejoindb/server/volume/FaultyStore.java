@@ -2,8 +2,8 @@ package io.rejoindb.server.volume;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.AppliedState;
-import io.rejoindb.storage.StateStore;
+import io.rejoindb.storage.state.AppliedState;
+import io.rejoindb.storage.state.StateStore;
 import java.io.IOException;
 import java.util.List;
 

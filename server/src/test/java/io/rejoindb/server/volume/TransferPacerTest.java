@@ -2,6 +2,7 @@ package io.rejoindb.server.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.transfer.TransferPacer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

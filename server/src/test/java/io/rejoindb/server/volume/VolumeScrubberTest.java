@@ -3,7 +3,7 @@ package io.rejoindb.server.volume;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.storage.disk.CorruptDataException;
+import io.rejoindb.platform.disk.CorruptDataException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -3,9 +3,9 @@ package io.rejoindb.simulation.client;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.frontend.FrontendOptions;
+import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.keyspace.TokenPolicy;
-import io.rejoindb.records.serving.ServingOptions;
-import io.rejoindb.server.frontend.FrontendOptions;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.model.ModelState;
 import io.rejoindb.simulation.serving.ServingSettings;

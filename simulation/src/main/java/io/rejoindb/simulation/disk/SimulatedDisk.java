@@ -1,9 +1,9 @@
 package io.rejoindb.simulation.disk;
 
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.DiskFile;
+import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.simulation.kernel.SeededRandom;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.DiskFile;
-import io.rejoindb.storage.disk.DiskFullException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

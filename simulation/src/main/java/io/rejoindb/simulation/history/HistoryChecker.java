@@ -3,7 +3,7 @@ package io.rejoindb.simulation.history;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;

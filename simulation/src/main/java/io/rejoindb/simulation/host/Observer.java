@@ -1,7 +1,7 @@
 package io.rejoindb.simulation.host;
 
-import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;

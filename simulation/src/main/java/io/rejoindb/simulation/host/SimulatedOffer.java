@@ -1,10 +1,10 @@
 package io.rejoindb.simulation.host;
 
+import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.ImageProvider;
 import io.rejoindb.storage.OfferedLog;
 import io.rejoindb.storage.StorageOptions;
-import io.rejoindb.storage.disk.CorruptDataException;
 import io.rejoindb.storage.identity.VolumeRefusedException;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;

@@ -2,9 +2,9 @@ package io.rejoindb.simulation.invariant;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
-import io.rejoindb.consensus.clock.AgreedTime;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;

@@ -5,7 +5,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.host.ReplicaProcess;

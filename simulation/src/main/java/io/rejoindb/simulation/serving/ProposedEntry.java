@@ -2,7 +2,7 @@ package io.rejoindb.simulation.serving;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.HistoryId;
-import io.rejoindb.records.serving.ExecutionListener;
+import io.rejoindb.records.request.ExecutionListener;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 

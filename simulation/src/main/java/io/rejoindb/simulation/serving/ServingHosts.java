@@ -1,7 +1,7 @@
 package io.rejoindb.simulation.serving;
 
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;

@@ -1,7 +1,7 @@
 package io.rejoindb.simulation.serving;
 
+import io.rejoindb.frontend.FrontendOptions;
 import io.rejoindb.records.keyspace.TokenPolicy;
-import io.rejoindb.server.frontend.FrontendOptions;
 import java.time.Duration;
 
 /**

@@ -5,14 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.clock.AgreedTime;
+import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.records.serving.ServingPort;
+import io.rejoindb.records.execution.ServingPort;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.Cluster;

@@ -3,8 +3,8 @@ package io.rejoindb.simulation.site;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
-import io.rejoindb.server.gossip.GossipCodec;
-import io.rejoindb.server.gossip.GossipMessage;
+import io.rejoindb.topology.GossipCodec;
+import io.rejoindb.topology.GossipMessage;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.lang.ref.Reference;

@@ -3,10 +3,10 @@ package io.rejoindb.simulation.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.DiskFile;
+import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.simulation.kernel.SeededRandom;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.DiskFile;
-import io.rejoindb.storage.disk.DiskFullException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

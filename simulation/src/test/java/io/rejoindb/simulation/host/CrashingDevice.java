@@ -1,12 +1,12 @@
 package io.rejoindb.simulation.host;
 
+import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.simulation.disk.Device;
 import io.rejoindb.simulation.disk.SimulatedCrash;
 import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.disk.SimulatedSyncFailure;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.storage.StorageOptions;
-import io.rejoindb.storage.disk.DiskFullException;
 import io.rejoindb.storage.log.LogOptions;
 import java.io.IOException;
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.simulation.disk.Device;
 import io.rejoindb.simulation.disk.SimulatedCrash;
 import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.kernel.SeededRandom;
-import io.rejoindb.storage.disk.Disk;
 import io.rejoindb.storage.log.Log;
 import io.rejoindb.storage.log.LogOptions;
 import java.io.IOException;

@@ -27,7 +27,7 @@ class ClockMutationTest {
           """)
   void randomFaultsExpireKeysEarly(
       String description, String className, String original, String replacement) throws Exception {
-    Patch patch = new Patch("consensus.clock." + className, original, replacement);
+    Patch patch = new Patch(className, original, replacement);
 
     assertThat(isViolated(patch, MutantRunner.RANDOM_FAULTS, "KeysNeverExpireEarly"))
         .as(description)
@@ -41,7 +41,7 @@ class ClockMutationTest {
   })
   void scenarioHasAnInaccurateTime(
       String description, String className, String original, String replacement) throws Exception {
-    Patch patch = new Patch("consensus.clock." + className, original, replacement);
+    Patch patch = new Patch(className, original, replacement);
 
     assertThat(isViolated(patch, "LEAD_WITH_WRONG_CLOCKS", "AgreedTimeIsAccurate"))
         .as(description)
@@ -57,11 +57,11 @@ class ClockMutationTest {
           a minority suffices ~ VoterClocks ~ this.majority = majority; ~ this.majority = majority - 1;
           samples outlive a stall ~ ClockQuorum ~ progress.getClock().reset(); ~ ''
           an agreement never becomes stale ~ ClockAgreement ~ return null; ~ ''
-          a suspension goes unnoticed ~ LocalClock ~ || elapsedWallMicros > toMicros(maxGapNanos) ~ ''
+          a suspension goes unnoticed ~ ClockReadings ~ || elapsedWallMicros > toMicros(maxGapNanos) ~ ''
           """)
   void scenarioExpiresKeysEarly(
       String description, String className, String original, String replacement) throws Exception {
-    Patch patch = new Patch("consensus.clock." + className, original, replacement);
+    Patch patch = new Patch(className, original, replacement);
 
     assertThat(isViolated(patch, "LEAD_WITH_WRONG_CLOCKS", "KeysNeverExpireEarly"))
         .as(description)

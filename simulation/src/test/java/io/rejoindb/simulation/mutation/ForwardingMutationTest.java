@@ -33,7 +33,7 @@ class ForwardingMutationTest {
       String replacement,
       String invariantPattern)
       throws Exception {
-    Patch patch = new Patch("records.serving." + className, original, replacement);
+    Patch patch = new Patch(className, original, replacement);
     var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
 
     assertThat(

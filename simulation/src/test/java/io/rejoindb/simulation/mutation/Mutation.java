@@ -9,7 +9,7 @@ enum Mutation {
   RESTART_KEEPS_GENERATION(
       Scenario.ELECT_WITH_ROLLED_BACK_VOTER,
       new Patch(
-          "storage.Volume",
+          "Volume",
           "volume.getState().withNewGeneration(GenerationId.draw(random))",
           "volume.getState().generations().isEmpty()"
               + " ? volume.getState().withNewGeneration(GenerationId.draw(random))"
@@ -17,52 +17,41 @@ enum Mutation {
   RECOVERY_HEARS_MAJORITY(
       Scenario.ROLL_BACK_TWO_HOLDERS,
       new Patch(
-          "consensus.recovery.RecoveryConditions",
+          "RecoveryConditions",
           "if (!missing.isEmpty() &&",
           "if (missing.size() >= Quorum.getDataMajority(membership) &&")),
   RECOVERY_HEARS_ALL_BUT_ONE(
       Scenario.ROLL_BACK_TWO_HOLDERS,
-      new Patch(
-          "consensus.recovery.RecoveryConditions",
-          "if (!missing.isEmpty() &&",
-          "if (missing.size() > 1 &&")),
+      new Patch("RecoveryConditions", "if (!missing.isEmpty() &&", "if (missing.size() > 1 &&")),
   RECOVERY_SKIPS_LEARNERS(
       Scenario.PROMOTE_LEARNERS_UNSEEN,
       new Patch(
-          "consensus.recovery.Evidence",
-          "!seat.isAbsent() && !isHeard(seat)",
-          "seat.isVoter() && !isHeard(seat)")),
+          "Evidence", "!seat.isAbsent() && !isHeard(seat)", "seat.isVoter() && !isHeard(seat)")),
   VOTER_BECOMES_ABSENT_AT_ONCE(
       Scenario.REMOVE_VOTERS_LOCALLY,
-      new Patch(
-          "consensus.membership.MembershipPlanner",
-          "seat.withRole(Role.LEARNER)",
-          "seat.withRole(Role.ABSENT)"),
-      new Patch("consensus.membership.MembershipChange", "ordinal()) <= 1", "ordinal()) <= 2")),
+      new Patch("MembershipPlanner", "seat.withRole(Role.LEARNER)", "seat.withRole(Role.ABSENT)"),
+      new Patch("MembershipChange", "ordinal()) <= 1", "ordinal()) <= 2")),
   RECOVERY_PROMOTES_LEARNER(
       Scenario.REPEAT_RECOVERY_WITH_ABSENT_MEMBERS,
       new Patch(
-          "consensus.recovery.RecoveryMembership",
+          "RecoveryMembership",
           "seat.isVoter() && evidence.hasMatchingVolume(seat) ?",
           "!seat.isAbsent() && evidence.hasMatchingVolume(seat) ?")),
   PREPARE_KEEPS_GENERATION(
       Scenario.REUNITE_ZOMBIES_WITH_PREPARED_MEMBER,
-      new Patch("consensus.state.ReplicaState", ".withNewGeneration(generation)", "")),
+      new Patch("ReplicaState", ".withNewGeneration(generation)", "")),
   SUPERSEDED_PROCESS_REPORTS(
       Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
-      new Patch(
-          "consensus.recovery.Evidence",
-          "&& latest.supersedes(",
-          "&& false && latest.supersedes(")),
+      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes(")),
   REFUSED_PROCESS_COUNTS_WITHOUT_DONOR(
       Scenario.SWAP_HOLDER_WITH_OTHER_GROUP,
-      new Patch("consensus.recovery.Evidence", "&& !listDonors(seat).isEmpty()", "")),
+      new Patch("Evidence", "&& !listDonors(seat).isEmpty()", "")),
 
   RECOVERY_IGNORES_VERIFYING_DONOR(
       Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR,
-      new Patch("consensus.recovery.Assessor", "if (verification != null)", "if (false)"),
+      new Patch("Assessor", "if (verification != null)", "if (false)"),
       new Patch(
-          "consensus.recovery.Evidence",
+          "Evidence",
           "all.addAll(others);",
           "others.stream().filter(other -> other.report().volumeUse() != VolumeUse.DONOR"
               + " || isVerifiedDonor(other, other.name())).forEach(all::add);")),
@@ -76,40 +65,34 @@ enum Mutation {
 
   DONOR_PROMISES_WITHOUT_CONFIRMATION(
       Scenario.RESUME_DONOR_WITH_OUTDATED_OFFER,
-      new Patch(
-          "consensus.recovery.Participant",
-          "state.getIdentity().volumeUse() == VolumeUse.DONOR",
-          "false")),
+      new Patch("Participant", "state.getIdentity().volumeUse() == VolumeUse.DONOR", "false")),
 
   DONATED_SEAT_BECOMES_PLACEHOLDER(
       Scenario.DONATE_VOTER_BESIDE_ABSENT_MEMBER,
-      new Patch(
-          "consensus.recovery.RecoveryMembership",
-          ".filter(seat -> !evidence.isDonated(seat))",
-          "")),
+      new Patch("RecoveryMembership", ".filter(seat -> !evidence.isDonated(seat))", "")),
 
   /**
    * Weakens the bound, not the code, to show that the guarantee cannot be extended to this case.
    */
   BOUND_IGNORES_DONATED_COPIES(
       Scenario.SWAP_COPIES_OF_RUNNING_MEMBERS,
-      new Patch("simulation.invariant.FaultBound", "if (seat.hasDonatedCopy())", "if (false)")),
+      new Patch("FaultBound", "if (seat.hasDonatedCopy())", "if (false)")),
 
   /** Likewise: a zombie counts as prepared once any Prepare has given it a new generation. */
   BOUND_ACCEPTS_ANY_PREPARE(
       Scenario.ROLL_BACK_WITNESS_BESIDE_PREPARING_ZOMBIE,
       new Patch(
-          "simulation.invariant.FaultBound",
+          "FaultBound",
           "!promises.hasPromised(holder, change.entry())",
           "previous.seats().get(i).isHeldBy(holder.getStatus().report().generation())")),
 
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
-      new Patch("consensus.rejoin.AdmissionState", ".filter(state::hasOpened)", "")),
+      new Patch("AdmissionState", ".filter(state::hasOpened)", "")),
   DECLARATION_IS_PERSISTED(
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(
-          "consensus.model.DurableState",
+          "DurableState",
           "WitnessRecord witnessRecord) {",
           """
           WitnessRecord witnessRecord, List<LossDeclaration> declarations) {
@@ -123,29 +106,29 @@ enum Mutation {
             }
           """),
       new Patch(
-          "consensus.model.DurableState",
+          "DurableState",
           "withGenerations(extended)",
           "withGenerations(extended).withDeclarations(declarations)"),
       new Patch(
-          "consensus.codec.StateCodec",
+          "StateCodec",
           "StateCodec::writeWitnessRecord);",
           """
           StateCodec::writeWitnessRecord);
           out.writeList(state.declarations(), StateCodec::writeDeclaration);
           """),
       new Patch(
-          "consensus.codec.StateCodec",
+          "StateCodec",
           "StateCodec::readWitnessRecord)",
           "StateCodec::readWitnessRecord), in.readList(StateCodec::readDeclaration)"),
       new Patch(
-          "consensus.recovery.LossDeclarations",
+          "LossDeclarations",
           "this.log = log;",
           """
           this.log = log;
           state.getCurrent().declarations().forEach(declarations::add);
           """),
       new Patch(
-          "consensus.recovery.LossDeclarations",
+          "LossDeclarations",
           "|| isHeard(declaration));",
           """
           || isHeard(declaration));
@@ -153,11 +136,11 @@ enum Mutation {
             state.saveState(state.getCurrent().withDeclarations(declarations.getAll()));
           }
           """),
-      new Patch("consensus.state.ReplicaState", "private void saveState", "public void saveState")),
+      new Patch("ReplicaState", "private void saveState", "public void saveState")),
   LOG_CLEARED_BEFORE_INSTALL(
       Scenario.CRASH_DURING_SNAPSHOT_FETCH,
       new Patch(
-          "storage.Volume",
+          "Volume",
           "beginImport(ImageSource source) throws IOException {",
           """
           beginImport(ImageSource source) throws IOException {
@@ -172,13 +155,11 @@ enum Mutation {
   LOG_DISCARDED_WITH_STORE(
       Scenario.ROLL_BACK_TWO_BESIDE_DISCARDED_STORE,
       new Patch(
-          "storage.Volume",
-          "previous.store().close();",
-          "previous.store().close(); root.setDataAside();")),
+          "Volume", "previous.store().close();", "previous.store().close(); root.setDataAside();")),
   ACKNOWLEDGEMENT_COUNTS_BY_NAME(
       Scenario.ACKNOWLEDGE_THROUGH_CLONE,
       new Patch(
-          "consensus.replication.ProgressTable",
+          "ProgressTable",
           "return holder == null ? 0 : holder.getMatchIndex().value();",
           """
           return progresses.stream()
@@ -189,76 +170,57 @@ enum Mutation {
           """)),
   ACKNOWLEDGEMENT_PRECEDES_FSYNC(
       Scenario.LOSE_POWER_BEFORE_FSYNC,
-      new Patch(
-          "consensus.replication.Follower",
-          "verifiedIndex.min(log.getDurableIndex())",
-          "verifiedIndex")),
+      new Patch("Follower", "verifiedIndex.min(log.getDurableIndex())", "verifiedIndex")),
   READ_WITHOUT_CONFIRMATION(
       Scenario.READ_FROM_DEPOSED_LEADER,
-      new Patch("consensus.reads.ReadRounds", ".round() <= confirmedRound", ".round() > 0")),
+      new Patch("ReadRounds", ".round() <= confirmedRound", ".round() > 0")),
   READ_CONFIRMED_WITHOUT_WITNESS(
       Scenario.READ_FROM_THREE_WITHOUT_WITNESS,
-      new Patch(
-          "consensus.reads.ReadRounds",
-          "Quorum.findAgreedValue(",
-          "Quorum.findDataMajorityValue(")),
+      new Patch("ReadRounds", "Quorum.findAgreedValue(", "Quorum.findDataMajorityValue(")),
   NO_BARRIER_AFTER_STALL(
       Scenario.WAKE_THREE_ZOMBIES,
       new Patch("consensus.member.Member", "stallBarrier.begin();", "")),
   STANDBY_TIMEOUT_PERMITS_RECOVERY(
       Scenario.WAKE_THREE_ZOMBIES,
-      new Patch(
-          "consensus.state.LeaderContact",
-          "!hasLeader() && !silenceTimer.isRunning()",
-          "!hasLeader()")),
+      new Patch("LeaderContact", "!hasLeader() && !silenceTimer.isRunning()", "!hasLeader()")),
   /** Two conditions each imply a quorum of reports, so both have to go. */
   WITNESS_RECOVERY_HEARS_TOO_FEW(
       Scenario.RECOVER_ON_BOTH_SIDES,
-      new Patch(
-          "consensus.recovery.RecoveryConditions",
-          "&& heardCount >= Quorum.getSize(membership)",
-          ""),
-      new Patch("consensus.recovery.RecoveryMembership", "voterShortfall <= 0 &&", "")),
+      new Patch("RecoveryConditions", "&& heardCount >= Quorum.getSize(membership)", ""),
+      new Patch("RecoveryMembership", "voterShortfall <= 0 &&", "")),
   UNHEARD_WITNESS_BECOMES_PLACEHOLDER(
       Scenario.CUT_OFF_WITNESS_WITH_ZOMBIE,
       new Patch(
-          "consensus.recovery.RecoveryMembership",
+          "RecoveryMembership",
           "return evidence.isHeard(seat) ||",
           "return (seat.isWitness() && evidence.listMissingMembers().isEmpty())"
               + " || evidence.isHeard(seat) ||")),
   RECOVERY_PRECEDES_WITNESS_VETO(
       Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
-      new Patch(
-          "consensus.recovery.RecoveryConditions",
-          "findSilentWitnessObstacle(evidence, damaged)",
-          "null")),
+      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null")),
   RECOVERY_IGNORES_ADDED_MEMBERS(
       Scenario.START_RETIRED_MEMBERS,
-      new Patch("consensus.rejoin.Announcer", "addedMembers.listNames()", "java.util.List.of()")),
+      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()")),
   RECOVERY_READS_ONLY_OWN_ADDRESS_FILE(
       Scenario.START_RETIRED_MEMBERS_WITH_OUTDATED_FILES,
       new Patch(
-          "consensus.recovery.RecoveryConditions",
+          "RecoveryConditions",
           "other.report().addedMembers().stream()",
           "evidence.getOwn().report().addedMembers().stream()")),
   RECOVERY_PRECEDES_OTHER_GROUPS(
       Scenario.START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS,
-      new Patch("consensus.recovery.Assessor", "awaitedNeighbors.isEmpty()", "true")),
+      new Patch("Assessor", "awaitedNeighbors.isEmpty()", "true")),
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,
-      new Patch("consensus.recovery.RecoveryConditions", "other.report().trustsWitness()", "true"),
+      new Patch("RecoveryConditions", "other.report().trustsWitness()", "true"),
       setWitnessTrust(false)),
   WITNESS_POSITION_IGNORED(
       Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,
       setWitnessTrust(true),
-      new Patch("consensus.recovery.RecoveryConditions", "&& witnessAhead.isEmpty()", ""),
-      new Patch(
-          "consensus.recovery.RecoveryConditions", "if (witnessAhead.isPresent())", "if (false)"),
-      new Patch(
-          "consensus.recovery.Participant",
-          "&& !log.getLastPosition().isAfter(prepare.lastPosition())",
-          ""));
+      new Patch("RecoveryConditions", "&& witnessAhead.isEmpty()", ""),
+      new Patch("RecoveryConditions", "if (witnessAhead.isPresent())", "if (false)"),
+      new Patch("Participant", "&& !log.getLastPosition().isAfter(prepare.lastPosition())", ""));
 
   final Scenario scenario;
   final List<Patch> patches;
@@ -270,7 +232,6 @@ enum Mutation {
 
   /** Gives every random seed the setting under which a mutant has an effect. */
   private static Patch setWitnessTrust(boolean trusted) {
-    return new Patch(
-        "simulation.run.RunPlan", "timing.witnessDelay() % 2 == 0", Boolean.toString(trusted));
+    return new Patch("RunPlan", "timing.witnessDelay() % 2 == 0", Boolean.toString(trusted));
   }
 }

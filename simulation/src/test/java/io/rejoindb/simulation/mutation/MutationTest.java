@@ -114,8 +114,7 @@ class MutationTest {
   @Test
   void deletionOfUnseenEntriesIsDetected() throws Exception {
     Patch deletion =
-        new Patch(
-            "consensus.log.ReplicatedLog", "isRecoveryMembership(entries.getFirst())", "false");
+        new Patch("ReplicatedLog", "isRecoveryMembership(entries.getFirst())", "false");
     var runner = MutantLoader.loadRunner(List.of(deletion), classDirectory);
 
     assertThat(runner.apply(Scenario.RETURN_WITH_UNSEEN_ENTRIES.name(), 0L)).isEqualTo("Script");
@@ -125,10 +124,7 @@ class MutationTest {
   void obedienceToAbandonedHistoryIsDetected() throws Exception {
     assertRandomFaultsBreak(
         List.of(
-            new Patch(
-                "consensus.rejoin.Fencing",
-                "if (isInEffect(peerHistory, history, report))",
-                "if (true)"),
+            new Patch("Fencing", "if (isInEffect(peerHistory, history, report))", "if (true)"),
             new Patch(
                 "consensus.recovery.ForcedRecovery",
                 "state.setForcedHistory(successor);",
@@ -141,7 +137,7 @@ class MutationTest {
     assertRandomFaultsBreak(
         List.of(
             new Patch(
-                "consensus.replication.ProposalTracker",
+                "ProposalTracker",
                 "outcomeTimer.isRunning())) { proposals.removeFirst().callback().onOutcomeUnknown();",
                 "outcomeTimer.isRunning())) { proposals.removeFirst().callback().onNotApplied();")),
         "NotAppliedWritesNeverCommit");
@@ -150,18 +146,14 @@ class MutationTest {
   @Test
   void standbyThatCannotLeadIsDetected() throws Exception {
     assertRandomFaultsBreak(
-        List.of(new Patch("consensus.leader.StandbySelector", "!voter.isWitness() &&", "")),
+        List.of(new Patch("StandbySelector", "!voter.isWitness() &&", "")),
         "OnlyProvenReplicasCount");
   }
 
   @Test
   void writeToForeignVolumeIsDetected() throws Exception {
     assertRandomFaultsBreak(
-        List.of(
-            new Patch(
-                "storage.identity.VolumeRoot",
-                "!files.getIdentity().owner().equals(owner)",
-                "false")),
+        List.of(new Patch("VolumeRoot", "!files.getIdentity().owner().equals(owner)", "false")),
         "RefusedVolumesAreUnchanged");
   }
 
@@ -171,7 +163,7 @@ class MutationTest {
         MutantLoader.loadRunner(
             List.of(
                 new Patch(
-                    "storage.log.SegmentWriter",
+                    "SegmentWriter",
                     "file.sync(); offset += batchBytes;",
                     "offset += batchBytes;")),
             classDirectory);
@@ -197,7 +189,7 @@ class MutationTest {
 
   @Test
   void patchThatNoLongerAppliesFails() {
-    Patch outdated = new Patch("consensus.Replica", "no such statement;", "");
+    Patch outdated = new Patch("Replica", "no such statement;", "");
 
     assertThatThrownBy(() -> MutantLoader.loadRunner(List.of(outdated), classDirectory))
         .hasMessageContaining("expected 1 occurrence in consensus.Replica, found 0");

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,7 +12,7 @@ import java.util.regex.Pattern;
  * One replacement in a production source file. {@code original} must occur exactly once, whatever
  * its line breaks.
  *
- * @param className the class's name within {@code io.rejoindb}, whose first part is its module
+ * @param className the class's simple name, with as much of its package as makes it unique
  */
 record Patch(String className, String original, String replacement) {
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
@@ -28,10 +27,7 @@ record Patch(String className, String original, String replacement) {
   }
 
   String readSource() throws IOException {
-    String module = className.substring(0, className.indexOf('.'));
-    return Files.readString(
-        Path.of(System.getProperty("rejoindb.root"), module, "src/main/java/io/rejoindb")
-            .resolve(className.replace('.', '/') + ".java"));
+    return Files.readString(ProductionSources.findFile(className));
   }
 
   String applyTo(String source) {

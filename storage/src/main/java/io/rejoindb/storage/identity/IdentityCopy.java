@@ -4,7 +4,7 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.storage.disk.Checksums;
+import io.rejoindb.platform.disk.Checksums;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

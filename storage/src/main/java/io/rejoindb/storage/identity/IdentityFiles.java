@@ -1,9 +1,9 @@
 package io.rejoindb.storage.identity;
 
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.Disk.OpenMode;
-import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.Disk.OpenMode;
+import io.rejoindb.platform.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -4,9 +4,9 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.DiskFullException;
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.DiskFullException;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Matcher;

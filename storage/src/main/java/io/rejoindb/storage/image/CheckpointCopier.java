@@ -1,9 +1,9 @@
 package io.rejoindb.storage.image;
 
-import io.rejoindb.storage.disk.Checksums;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.Disk.OpenMode;
-import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.platform.disk.Checksums;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.Disk.OpenMode;
+import io.rejoindb.platform.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

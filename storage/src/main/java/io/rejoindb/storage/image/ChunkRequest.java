@@ -2,10 +2,10 @@ package io.rejoindb.storage.image;
 
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.Disk.OpenMode;
-import io.rejoindb.storage.disk.DiskFile;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.Disk.OpenMode;
+import io.rejoindb.platform.disk.DiskFile;
+import io.rejoindb.platform.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

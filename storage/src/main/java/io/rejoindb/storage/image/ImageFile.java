@@ -2,9 +2,9 @@ package io.rejoindb.storage.image;
 
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.Disk.OpenMode;
-import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.Disk.OpenMode;
+import io.rejoindb.platform.disk.DiskFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

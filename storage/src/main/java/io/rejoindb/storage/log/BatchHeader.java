@@ -1,6 +1,6 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.Checksums;
+import io.rejoindb.platform.disk.Checksums;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.platform.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

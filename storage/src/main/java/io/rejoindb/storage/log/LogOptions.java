@@ -1,6 +1,6 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.LocalDisk;
 import java.util.stream.IntStream;
 
 /**

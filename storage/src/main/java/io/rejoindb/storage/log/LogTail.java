@@ -1,8 +1,8 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.LocalDisk;
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.storage.log.NewestSegmentFile.EndMark;
 import java.io.IOException;
 import java.lang.foreign.Arena;

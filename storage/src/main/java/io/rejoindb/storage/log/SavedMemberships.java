@@ -5,9 +5,9 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.EntryCodec;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.storage.disk.ChecksummedFile;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.ReadErrors;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.ReadErrors;
+import io.rejoindb.storage.file.ChecksummedFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

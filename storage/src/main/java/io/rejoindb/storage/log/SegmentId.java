@@ -1,6 +1,6 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.Disk;
+import io.rejoindb.platform.disk.Disk;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

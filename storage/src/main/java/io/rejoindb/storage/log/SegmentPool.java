@@ -1,7 +1,7 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Deque;

@@ -2,11 +2,11 @@ package io.rejoindb.storage.log;
 
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
-import io.rejoindb.storage.disk.Checksums;
-import io.rejoindb.storage.disk.CorruptDataException;
-import io.rejoindb.storage.disk.Disk;
-import io.rejoindb.storage.disk.Disk.OpenMode;
-import io.rejoindb.storage.disk.DiskFile;
+import io.rejoindb.platform.disk.Checksums;
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.Disk.OpenMode;
+import io.rejoindb.platform.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -13,7 +13,7 @@ import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.testbed.cluster.Directories;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Volumes;

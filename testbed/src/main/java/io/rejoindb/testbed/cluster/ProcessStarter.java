@@ -3,6 +3,7 @@ package io.rejoindb.testbed.cluster;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

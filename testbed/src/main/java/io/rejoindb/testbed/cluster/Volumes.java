@@ -1,6 +1,7 @@
 package io.rejoindb.testbed.cluster;
 
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

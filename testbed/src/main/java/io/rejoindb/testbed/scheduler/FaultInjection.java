@@ -4,8 +4,8 @@ import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
 
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.Addresses;
-import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Volumes;

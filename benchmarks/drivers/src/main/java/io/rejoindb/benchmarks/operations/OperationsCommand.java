@@ -1,12 +1,12 @@
 package io.rejoindb.benchmarks.operations;
 
-import io.rejoindb.benchmarks.TemporaryCluster;
+import io.rejoindb.benchmarks.cluster.TemporaryCluster;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.bench.BenchException;
-import io.rejoindb.testbed.cluster.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.IOException;

@@ -1,0 +1,44 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.rejoindb</groupId>
+    <artifactId>rejoindb-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+
+  <artifactId>rejoindb-backup</artifactId>
+  <description>Backups, the log archive, restores, export and import.</description>
+
+  <properties>
+    <!-- One test JVM for every eight cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-transfer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-testbed</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,139 @@
+package io.rejoindb.backup.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.backup.ClusterBackup;
+import io.rejoindb.backup.RestorePoint;
+import io.rejoindb.backup.RestoredStore;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TextFiles;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.platform.disk.Directories;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.platform.disk.PrivateFiles;
+import java.io.BufferedWriter;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Writes each group's records, from one state of that group, to a file of JSON lines. */
+public record RecordExport(
+    Path directory, RecordSelection selection, ClusterBackup.Options options) {
+  private static final String SNAPSHOT_DIRECTORY = "snapshot";
+  private static final String WORK_DIRECTORY = "work";
+  private static final Pattern GROUP_FILE_NAME = Pattern.compile("group-[0-9]+\\.jsonl");
+
+  /**
+   * Exports a live cluster through a temporary backup, and returns the names of the files. Of an
+   * interrupted run, whose state is outdated, it reuses only what an incremental backup can.
+   */
+  public Set<String> exportCluster(AdminClient admin) throws IOException {
+    String source = "cluster " + admin.getConfig().getClusterId();
+    try (LocalDisk _ = beginExport(source)) {
+      Path snapshot = Files.createDirectories(directory.resolve(SNAPSHOT_DIRECTORY));
+      Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
+      deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
+      String backupName = ClusterBackup.createBackup(admin, snapshot, options).name();
+      deleteMatches(snapshot, file -> !file.equals(backupName));
+      return writeFiles(source, RestorePoint.select(snapshot, null));
+    }
+  }
+
+  /** Exports an earlier state, and returns the names of the files. */
+  public Set<String> exportPoint(RestorePoint requestedPoint) throws IOException {
+    RestorePoint point = selection.alignPoint(requestedPoint);
+    String source =
+        "%s, started at %s".formatted(point.describeState(), point.manifest().startedAt());
+    try (LocalDisk _ = beginExport(source)) {
+      options.progress().accept("Exporting " + point.describeState());
+      return writeFiles(source, point);
+    }
+  }
+
+  /** Returns the lock of the directory, which must be empty or hold the same export unfinished. */
+  private LocalDisk beginExport(String source) throws IOException {
+    PrivateFiles.restrictUmask();
+    ExportManifest manifest = new ExportManifest(ExportManifest.FORMAT, source, selection, null);
+    if (Directories.isEmpty(Files.createDirectories(directory))) {
+      manifest.write(directory);
+    } else if (Files.notExists(directory.resolve(ExportManifest.FILE_NAME))
+        || !ExportManifest.read(directory).equals(manifest)) {
+      throw new ConfigException(
+          directory + " is neither empty nor an unfinished export with the same options");
+    }
+    return LocalDisk.lock(directory);
+  }
+
+  private static void deleteMatches(Path parent, Predicate<String> nameFilter) throws IOException {
+    try (Stream<Path> children = Files.list(parent)) {
+      for (Path child : children.toList()) {
+        if (nameFilter.test(child.getFileName().toString())) {
+          Directories.deleteTree(child);
+        }
+      }
+    }
+  }
+
+  private Set<String> writeFiles(String source, RestorePoint point) throws IOException {
+    Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
+    Files.createDirectory(directory.resolve(WORK_DIRECTORY));
+    Map<String, Long> checksums = new TreeMap<>();
+    Parallel.map(
+            selection.listGroups(point), options.parallelism(), group -> exportGroup(point, group))
+        .forEach(checksums::putAll);
+    TextFiles.syncDirectory(directory);
+    new ExportManifest(ExportManifest.FORMAT, source, selection, checksums).write(directory);
+    Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
+    Directories.deleteTree(directory.resolve(SNAPSHOT_DIRECTORY));
+    return checksums.keySet();
+  }
+
+  /** Returns the name and checksum of the group's file, which appears only when it is complete. */
+  private Map<String, Long> exportGroup(RestorePoint point, GroupId group) {
+    String name = "group-" + group + ".jsonl";
+    Path file = directory.resolve(name);
+    try {
+      if (Files.notExists(file)) {
+        Path partialFile = directory.resolve(WORK_DIRECTORY, name);
+        writeLines(point, group, partialFile);
+        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        options.progress().accept("Wrote " + file);
+      }
+      return Map.of(name, ExportManifest.computeChecksum(file));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void writeLines(RestorePoint point, GroupId group, Path file) throws IOException {
+    try (RestoredStore store = RestoredStore.open(point, group, directory.resolve(WORK_DIRECTORY));
+        FileOutputStream output = new FileOutputStream(file.toFile());
+        Writer lines = new BufferedWriter(new OutputStreamWriter(output, UTF_8))) {
+      store.scanRecords(
+          selection.getSlots(),
+          selection.getPrefixBytes(),
+          write -> {
+            try {
+              lines.append(ChangeJson.encodeChange(write).toString()).append('\n');
+            } catch (IOException failure) {
+              throw new UncheckedIOException(failure);
+            }
+          });
+      lines.flush();
+      output.getChannel().force(false);
+    }
+  }
+}

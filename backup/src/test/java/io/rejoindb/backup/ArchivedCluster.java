@@ -1,0 +1,311 @@
+package io.rejoindb.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.backup.BackupManifest.BackupFile;
+import io.rejoindb.backup.BackupManifest.GroupBackup;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.records.keyspace.DisputeRow;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.ReportedDisputeRow;
+import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.keyspace.StringWrites;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.keyspace.VersionEpochs;
+import io.rejoindb.storage.image.ImageFile;
+import io.rejoindb.store.GroupState;
+import io.rejoindb.store.RocksStateStore;
+import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.RowOverlay;
+import io.rejoindb.transfer.ArchiveReply;
+import io.rejoindb.transfer.ArchiveRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Writes the backups and the archive of a cluster without processes, at given times. */
+final class ArchivedCluster implements AutoCloseable {
+  /** Times are in seconds since this instant. */
+  private static final Instant START_TIME = Instant.parse("2027-01-01T12:00:00Z");
+
+  private final ClusterId clusterId = new ClusterId(UUID.randomUUID());
+  private final Path backups;
+  private ClusterLayout layout;
+  private final BackupRepository repository;
+  private final List<Group> groups = new ArrayList<>();
+
+  /** Starts with a backup of empty groups at time 0. */
+  ArchivedCluster(Path backups, ClusterLayout layout) throws IOException {
+    this.backups = backups;
+    this.layout = layout;
+    repository = new BackupRepository(backups);
+    for (GroupId group : layout.getGroups()) {
+      groups.add(new Group(backups, group));
+    }
+    createBackup(0);
+  }
+
+  static Instant toInstant(double seconds) {
+    return START_TIME.plusMillis(Math.round(1000 * seconds));
+  }
+
+  Group getGroup(int id) {
+    return groups.get(id);
+  }
+
+  /** Adds a group without slots, which is archived from its creation and is in no backup. */
+  Group addGroup() throws IOException {
+    layout = layout.withAddedGroups(1);
+    groups.add(new Group(backups, layout.getGroups().getLast()));
+    return groups.getLast();
+  }
+
+  /** Records {@code group} as the archiver does for one in its configuration. */
+  void recordAddedGroup(Group group) throws IOException {
+    new AddedGroupFiles(backups, clusterId).recordGroups(List.of(group.id));
+  }
+
+  void removeLastGroup() throws IOException {
+    Group group = groups.removeLast();
+    layout = layout.withoutGroup(group.id);
+    group.store.close();
+  }
+
+  void createBackup(double seconds) throws IOException {
+    repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
+    List<GroupBackup> copies = new ArrayList<>();
+    for (Group group : groups) {
+      copies.add(group.copyStore(seconds));
+    }
+    repository.commitPartial(
+        new BackupManifest(
+            BackupManifest.FORMAT, clusterId, layout, null, toInstant(seconds), copies));
+  }
+
+  /** Commits and archives the release of {@code slots}, and then their acquisition. */
+  void moveSlots(
+      SlotSet slots, Group source, Group target, double releaseSeconds, double acquisitionSeconds)
+      throws IOException {
+    SlotMove move =
+        new SlotMove(
+            UUID.randomUUID(), slots, target.id, source.history.id(), 1, SlotMove.Step.RELEASED, 1);
+    source.setOwnership(
+        source.ownership.assignSlots(slots, 1, target.id).withMove(move), releaseSeconds);
+    target.setOwnership(target.ownership.assignSlots(slots, 1, null), acquisitionSeconds);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Group group : groups) {
+      group.store.close();
+    }
+    repository.close();
+  }
+
+  final class Group {
+    final GroupArchive archive;
+    private final GroupId id;
+    private final History history = History.createInitial(HistoryId.draw(new Random()));
+    private RocksStateStore store;
+    private final List<LogEntry> archivedEntries = new ArrayList<>();
+    private long writerId;
+    private History versionHistory = history;
+    private final List<LogEntry> unarchivedEntries = new ArrayList<>();
+    private SlotOwnership ownership;
+    private LogPosition position = LogPosition.ZERO;
+    private ArchiveWriter writer;
+    private Duration disagreement = Duration.ZERO;
+
+    private Group(Path backups, GroupId id) throws IOException {
+      this.id = id;
+      archive = new GroupArchive(backups, id, history.id(), 0);
+      ownership = SlotOwnership.createInitial(layout.getInitialSlots(id));
+      store = createStore();
+      writer = ArchiveWriter.resumeArchive(archive, null, position);
+      commitEntry(0, _ -> {});
+    }
+
+    /** Commits a write whose logged clock is {@code seconds}. */
+    Group writeKey(String key, double seconds) throws IOException {
+      byte[] bytes = key.getBytes(UTF_8);
+      commitEntry(
+          seconds,
+          keyspace -> StringWrites.putString(keyspace, bytes, null, bytes, StoredRecord.NO_EXPIRY));
+      return this;
+    }
+
+    /** Archives the new entries in a frame for each of {@code times}. */
+    Group archiveAt(double... times) throws IOException {
+      for (double seconds : times) {
+        long coveredMillis = toInstant(seconds).toEpochMilli();
+        writer.appendReply(
+            new ArchiveReply(null, List.copyOf(unarchivedEntries), coveredMillis, null));
+        archivedEntries.addAll(unarchivedEntries);
+        unarchivedEntries.clear();
+      }
+      return this;
+    }
+
+    /** Commits the empty entry with which a leader starts its term. */
+    Group commitEmptyEntry() throws IOException {
+      commitPayload(new byte[0]);
+      return this;
+    }
+
+    List<LogEntry> getArchivedEntries() {
+      return archivedEntries;
+    }
+
+    ArchiveRequest createNextRequest() {
+      return writer.createNextRequest();
+    }
+
+    /** Makes later entries have marks of {@code newWriterId}. */
+    Group setWriterId(long newWriterId) {
+      writerId = newWriterId;
+      return this;
+    }
+
+    /** Makes later entries have the versions of {@code epoch}, as a move from there does. */
+    Group enterEpoch(int epoch) {
+      versionHistory = history.advanceToEpoch(epoch, new Random(1));
+      return this;
+    }
+
+    /** Loses the entries that are not archived, and reuses their positions. */
+    Group rollBackToArchive() throws IOException {
+      store.close();
+      store = createStore();
+      store.apply(archivedEntries);
+      unarchivedEntries.clear();
+      position = archivedEntries.getLast().position();
+      return this;
+    }
+
+    /** Sets how far the upper bound of later entries' times is above the given time. */
+    Group setClockDisagreement(Duration newDisagreement) {
+      disagreement = newDisagreement;
+      return this;
+    }
+
+    void restartArchiver() throws IOException {
+      writer = ArchiveWriter.resumeArchive(archive, null, position);
+    }
+
+    boolean continuesBackup(String backupName) throws IOException {
+      return writer.continuesBackup(
+          repository.readManifest(backupName).findGroup(id).orElseThrow());
+    }
+
+    SlotOwnership getOwnership() {
+      return ownership;
+    }
+
+    void setOwnership(SlotOwnership updated, double seconds) throws IOException {
+      ownership = updated;
+      commitEntry(seconds, keyspace -> keyspace.setOwnership(updated, SlotSet.ALL));
+      archiveAt(seconds);
+    }
+
+    /** Commits a confirmation that keeps {@code slots} as disputed. */
+    void storeDispute(SlotSet slots, double seconds) throws IOException {
+      ownership = ownership.withNeedsConfirmation(false);
+      commitEntry(
+          seconds,
+          keyspace -> {
+            keyspace.setOwnership(ownership, slots);
+            DisputeRow.createRow(slots, ownership).writeRow(keyspace);
+          });
+    }
+
+    /** Commits the report that {@code claimant} owns {@code slots} too. */
+    Group logClaimant(GroupId claimant, SlotSet slots, double seconds) throws IOException {
+      commitEntry(
+          seconds, keyspace -> ReportedDisputeRow.writeRow(keyspace, Map.of(claimant, slots)));
+      return this;
+    }
+
+    private RocksStateStore createStore() throws IOException {
+      String directory = "store-" + UUID.randomUUID();
+      repository.getDisk().createDirectory(directory);
+      return (RocksStateStore)
+          RocksStoreFactory.createOffline().open(repository.getDisk(), directory);
+    }
+
+    private void commitEntry(double seconds, Consumer<KeyspaceWriter> change) throws IOException {
+      var keyspace =
+          new KeyspaceWriter(
+              new RowOverlay(store.getLatestRows()), versionHistory, TokenPolicy.DEFAULT);
+      // The logged clock goes back only once the writer knows that no key has expired.
+      var _ = keyspace.findExpiredKeys(START_TIME.plus(Duration.ofDays(1)).toEpochMilli());
+      long reachedMillis = toInstant(seconds).toEpochMilli();
+      AgreedTime time = new AgreedTime(reachedMillis, reachedMillis + disagreement.toMillis());
+      assertThat(keyspace.beginEntry(time, 0)).isTrue();
+      if (writerId != 0) {
+        keyspace.setWriterId(writerId);
+        keyspace.updateGroupState(
+            new GroupState(
+                GroupFormat.ENTRY_MARKS,
+                new GroupSettings(layout.getDimensions(), layout.getInitialSlots(id), 60_000)));
+      }
+      change.accept(keyspace);
+      commitPayload(keyspace.sealEntry());
+    }
+
+    private void commitPayload(byte[] payload) throws IOException {
+      position = new LogPosition(new Term(1), new LogIndex(position.index().value() + 1));
+      LogEntry entry = new DataEntry(position, payload);
+      store.apply(List.of(entry));
+      unarchivedEntries.add(entry);
+    }
+
+    private GroupBackup copyStore(double seconds) throws IOException {
+      LocalDisk disk = repository.getDisk();
+      String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, id);
+      store.checkpoint(directory);
+      List<BackupFile> files = new ArrayList<>();
+      for (ImageFile file : ImageFile.listFiles(disk, directory)) {
+        String path = Disk.join(directory, file.name());
+        files.add(new BackupFile(file.name(), file.sizeBytes(), repository.computeSha256(path)));
+      }
+      long timeMillis = toInstant(seconds).toEpochMilli();
+      return new GroupBackup(
+          id,
+          layout.getMemberName(id, 0),
+          history.id(),
+          position,
+          null,
+          0,
+          VersionEpochs.readEpoch(disk, directory),
+          timeMillis,
+          ownership,
+          0,
+          files);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The temporary clusters of the benchmarks. */
+package io.rejoindb.benchmarks.cluster;

@@ -1,0 +1,57 @@
+package io.rejoindb.cli.backup;
+
+import io.rejoindb.backup.export.RecordImport;
+import io.rejoindb.backup.export.WriteCounts;
+import io.rejoindb.cli.options.ReportOptions;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code rejoindb import}. */
+@Command(
+    name = "import",
+    description = {
+      "Write the records in files of JSON lines to a live cluster.",
+      "It checks every line first. Run it again to resume after an interruption."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ImportCommand implements Callable<Integer> {
+  @Mixin WriteOptions write;
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--progress-directory",
+      paramLabel = "DIRECTORY",
+      description =
+          "Where to record the progress until the import is complete (default: the current directory).")
+  Path progressDirectory = Path.of(".");
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PATH",
+      description = "A file, or the directory of an export.")
+  List<Path> paths;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterConfig config = write.cluster.configOption.loadConfig();
+    try (RejoinClient client = write.connect(config)) {
+      WriteCounts counts =
+          new RecordImport(
+                  client,
+                  config.getClusterId(),
+                  progressDirectory,
+                  write.createOptions(report::printProgress))
+              .importFiles(paths);
+      report.printReport(counts, counts.toText());
+      return 0;
+    }
+  }
+}

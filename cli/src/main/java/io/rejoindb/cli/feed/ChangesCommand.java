@@ -1,0 +1,224 @@
+package io.rejoindb.cli.feed;
+
+import io.rejoindb.cli.options.ConfigOption;
+import io.rejoindb.client.ChangeFeed;
+import io.rejoindb.client.ErrorReplyException;
+import io.rejoindb.client.FeedTransaction;
+import io.rejoindb.client.NotAppliedException;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.client.RejoinException;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TextFiles;
+import io.rejoindb.config.TlsFiles;
+import io.rejoindb.testbed.load.ClusterClients;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code rejoindb changes}. */
+@Command(
+    name = "changes",
+    description = {
+      "Print the committed changes of all groups, as JSON lines.",
+      "It exits with 1 if it cannot continue without a gap. See docs/change-feed.md."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ChangesCommand implements Callable<Integer> {
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READ_POLL_INTERVAL = Duration.ofMillis(10);
+
+  @Spec CommandSpec spec;
+  @Mixin ConfigOption configOption;
+
+  @Option(
+      names = "--addresses",
+      paramLabel = "FILE",
+      description = "An address file to use instead of the configured one.")
+  @Nullable Path addressFile;
+
+  @Option(
+      names = "--existing",
+      description = "Start with a copy of the existing records, unless the cursor file exists.")
+  boolean includesExisting;
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "FILE",
+      description =
+          "Resume from this file if it exists, and save in it how far the output has been read. After a kill, the last lines may repeat.")
+  @Nullable Path cursorFile;
+
+  @Option(
+      names = "--until-current",
+      description = "Exit after the changes that had committed at the start.")
+  boolean exitsWhenCurrent;
+
+  @Option(
+      names = "--print-cursor",
+      description =
+          "Print the cursor after the changes, for the consumer to save. The cursor file is then only read.")
+  boolean printsCursor;
+
+  private List<String> credentialTexts;
+  private RejoinClient client;
+  private ChangeFeed feed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = configOption.loadConfig();
+    client = createClient(config);
+    try {
+      ChangeOutput output =
+          new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor, cursorFile);
+      feed = openFeed(client, output);
+      printChanges(config, output);
+      return 0;
+    } catch (RejoinException failure) {
+      printFailure(failure);
+      return 1;
+    } finally {
+      client.close();
+    }
+  }
+
+  private RejoinClient createClient(ClusterConfig config) {
+    List<String> texts = readCredentialTexts(config);
+    RejoinClient created =
+        ClusterClients.createBuilder(config, addressFile, selectRole(config)).build();
+    credentialTexts = texts;
+    return created;
+  }
+
+  private static AccessRole selectRole(ClusterConfig config) {
+    return Files.exists(config.getSecrets().getPasswordFile(AccessRole.READ_ONLY))
+        ? AccessRole.READ_ONLY
+        : AccessRole.APPLICATION;
+  }
+
+  /** Returns the contents of the password file and the CA file, as far as they exist. */
+  private static List<String> readCredentialTexts(ClusterConfig config) {
+    return Stream.concat(
+            Stream.of(config.getSecrets().getPasswordFile(selectRole(config))),
+            config.findTlsFiles().map(TlsFiles::caFile).stream())
+        .filter(Files::exists)
+        .map(TextFiles::readText)
+        .toList();
+  }
+
+  private ChangeFeed openFeed(RejoinClient client, ChangeOutput output)
+      throws IOException, InterruptedException {
+    if (cursorFile == null || Files.notExists(cursorFile)) {
+      return client.openFeed(includesExisting ? ChangeFeed.Start.EXISTING : ChangeFeed.Start.NOW);
+    }
+    try {
+      String[] lines = TextFiles.readText(cursorFile, Integer.MAX_VALUE).strip().split("\n", -1);
+      ChangeFeed resumed = client.resumeFeed(lines[0]);
+      for (int index = 1; index < lines.length; index++) {
+        output.writeLine(lines[index]);
+      }
+      return resumed;
+    } catch (IllegalArgumentException damaged) {
+      throw new ConfigException(cursorFile + ": " + damaged.getMessage());
+    }
+  }
+
+  private void printChanges(ClusterConfig config, ChangeOutput output)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    output.writeChanges(List.of(), feed.getCursor());
+    for (long saveNanos = startNanos; !exitsWhenCurrent || !feed.hasReached(startNanos); ) {
+      if (System.nanoTime() - saveNanos >= 0) {
+        saveCursor(output);
+        saveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
+      }
+      ChangeFeed polledFeed = feed; // pollFeed may replace it.
+      long previousEndedCount = polledFeed.getEndedStreamCount();
+      List<FeedTransaction> transactions = pollFeed(config);
+      output.writeChanges(transactions, feed.getCursor());
+      if (polledFeed.getEndedStreamCount() > previousEndedCount) {
+        // The removal of the emptied group invalidates every earlier cursor.
+        output.forceCheckpoint();
+        saveCursor(output);
+      }
+    }
+    if (cursorFile != null && !printsCursor) {
+      waitForConsumer(output);
+    }
+    output.finishOutput();
+    saveCursor(output);
+  }
+
+  /** Ends after a timeout too, since a consumer may have exited, or read only after the exit. */
+  private void waitForConsumer(ChangeOutput output) throws IOException, InterruptedException {
+    int previousBytes = 0;
+    long deadlineNanos = 0;
+    for (int unreadBytes; (unreadBytes = output.countUnreadBytes()) > 0; ) {
+      if (unreadBytes != previousBytes) {
+        previousBytes = unreadBytes;
+        deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "rejoindb: %d bytes of output are unread; the next run repeats them%n",
+                unreadBytes);
+        return;
+      }
+      Thread.sleep(READ_POLL_INTERVAL);
+    }
+  }
+
+  private List<FeedTransaction> pollFeed(ClusterConfig config) throws InterruptedException {
+    try {
+      return feed.poll(SAVE_INTERVAL);
+    } catch (NotAppliedException failure) {
+      if (exitsWhenCurrent || failure instanceof ErrorReplyException) {
+        throw failure;
+      }
+      printFailure(failure);
+      try {
+        if (!credentialTexts.equals(readCredentialTexts(config))) {
+          replaceClient(config);
+        }
+      } catch (ConfigException | UncheckedIOException invalid) {
+        // The file may be half written. The next timeout reads it again.
+        spec.commandLine().getErr().println("rejoindb: " + invalid.getMessage());
+      }
+      return List.of();
+    }
+  }
+
+  /** Takes a rotated password or CA file, but forgets the addresses that were learned. */
+  private void replaceClient(ClusterConfig config) {
+    RejoinClient previous = client;
+    client = createClient(config);
+    feed = client.resumeFeed(feed.getCursor());
+    previous.close();
+  }
+
+  private void printFailure(RejoinException failure) {
+    spec.commandLine().getErr().println("rejoindb: " + failure.getMessage());
+  }
+
+  private void saveCursor(ChangeOutput output) throws IOException {
+    String cursor = output.takeDeliveredCursor();
+    if (cursor != null && cursorFile != null && !printsCursor) {
+      TextFiles.replaceFile(cursorFile, cursor + "\n", "rw-------");
+    }
+  }
+}

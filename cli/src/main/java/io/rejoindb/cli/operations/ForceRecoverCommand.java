@@ -1,0 +1,87 @@
+package io.rejoindb.cli.operations;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.operation.ForcedRecovery;
+import io.rejoindb.admin.operation.ForcedRecovery.Outcome;
+import io.rejoindb.admin.operation.SlotClaims;
+import io.rejoindb.cli.options.ClusterOptions;
+import io.rejoindb.cli.options.ReportOptions;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code rejoindb force-recover}. */
+@Command(
+    name = "force-recover",
+    description = {
+      "Restart a group from its best surviving log. ACKNOWLEDGED WRITES MAY BE LOST.",
+      "For a group with fewer than a majority of intact volumes. Start its members first, on empty volumes if need be. Can be run again after an interruption."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ForceRecoverCommand implements Callable<Integer> {
+
+  record Result(List<Outcome> groups, String slotProblems) {}
+
+  @Mixin ClusterOptions cluster;
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      description =
+          "The group. Repeatable. Default: each group that needs it once the lost members are left out.")
+  List<GroupId> groups = new ArrayList<>();
+
+  @Option(
+      names = "--lost-member",
+      paramLabel = "NAME",
+      description =
+          "Do not wait for this member, whose volume is gone for good or corrupt, or which is a witness or in another group, and has no volume of this group. Repeatable.")
+  List<MemberName> lostMembers = new ArrayList<>();
+
+  @Option(
+      names = "--accept-data-loss",
+      required = true,
+      description = "Confirm that writes may be lost.")
+  boolean acceptDataLoss;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "1m",
+      paramLabel = "DURATION",
+      description = "How long to wait for each group (default: ${DEFAULT-VALUE}).")
+  Duration timeout;
+
+  @Override
+  public Integer call() {
+    if (!acceptDataLoss) {
+      throw new ConfigException("force-recover requires --accept-data-loss");
+    }
+    AdminClient client = cluster.openClient();
+    ForcedRecovery recovery = new ForcedRecovery(client, Set.copyOf(lostMembers));
+    List<GroupId> selectedGroups =
+        groups.isEmpty()
+            ? recovery.findEligibleGroups()
+            : ClusterOptions.checkGroups(client, groups);
+    if (selectedGroups.isEmpty()) {
+      throw new AdminException(
+          "no group reports that it needs a forced recovery; see status, or name one with --group");
+    }
+    List<Outcome> outcomes = recovery.recoverGroups(selectedGroups, timeout, report::printProgress);
+    String slotProblems = SlotClaims.describeRecovery(client, selectedGroups);
+    report.printReport(
+        new Result(outcomes, slotProblems.strip()),
+        outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")) + slotProblems);
+    return 0;
+  }
+}

@@ -1,0 +1,69 @@
+package io.rejoindb.cli.operations;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.operation.GroupUpdater;
+import io.rejoindb.cli.options.ClusterOptions;
+import io.rejoindb.cli.options.ReportOptions;
+import io.rejoindb.config.Quantities;
+import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.keyspace.TokenPolicy;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The commands that change the replicated format and settings of every group. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public abstract class GroupUpdateCommand implements Callable<Integer> {
+  @Mixin ClusterOptions cluster;
+  @Mixin ReportOptions report;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "30s",
+      paramLabel = "DURATION",
+      description = "How long to try (default: ${DEFAULT-VALUE}).")
+  Duration timeout;
+
+  /** {@code rejoindb finalize-upgrade}. */
+  @Command(
+      name = "finalize-upgrade",
+      description = {
+        "Activate this build's format, after every process was upgraded.",
+        "A group waits until all its members support the format. Earlier builds then refuse its volumes."
+      })
+  public static final class FinalizeUpgradeCommand extends GroupUpdateCommand {
+    record ActiveFormat(GroupFormat format) {}
+
+    @Override
+    public Integer call() {
+      GroupUpdater.finalizeUpgrade(cluster.openClient(), report.createPoller(timeout));
+      report.printReport(
+          new ActiveFormat(GroupFormat.LATEST),
+          "Every group has format " + GroupFormat.LATEST + ".");
+      return 0;
+    }
+  }
+
+  /** {@code rejoindb apply-config}. */
+  @Command(
+      name = "apply-config",
+      description = "Give every group the file's records.token_window, without a restart.")
+  public static final class ApplyConfigCommand extends GroupUpdateCommand {
+    record ActiveSettings(String tokenWindow) {}
+
+    @Override
+    public Integer call() {
+      AdminClient client = cluster.openClient();
+      GroupUpdater.applyConfig(client, report.createPoller(timeout));
+      String window =
+          Quantities.formatDuration(
+              TokenPolicy.computeEffectiveWindow(client.getConfig().get(Settings.TOKEN_WINDOW)));
+      report.printReport(
+          new ActiveSettings(window), "Every group has a token window of " + window + ".");
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.rejoindb.cli.setup;
+
+import io.rejoindb.cli.options.ConfigOption;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code rejoindb kubernetes}. */
+@Command(
+    name = "kubernetes",
+    description = {
+      "Print Kubernetes manifests for a cluster.",
+      "The service, the namespace and the port are those of addresses.template."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class KubernetesCommand implements Callable<Integer> {
+  enum Part {
+    CLUSTER,
+    INIT,
+    RESTART
+  }
+
+  @Spec CommandSpec spec;
+  @Mixin ConfigOption configOption;
+
+  @Parameters(
+      paramLabel = "PART",
+      description =
+          "cluster (all processes), init (the one-time job), or restart (a job for rolling-restart).")
+  Part part;
+
+  @Option(
+      names = "--image",
+      required = true,
+      paramLabel = "IMAGE",
+      description = "The container image.")
+  String image;
+
+  @Option(
+      names = "--witness-zone",
+      paramLabel = "ZONE",
+      description =
+          "The zone that has the witnesses and no replica. Required for a cluster with witnesses.")
+  @Nullable String witnessZone;
+
+  @Option(
+      names = "--cpu",
+      defaultValue = "500m",
+      paramLabel = "QUANTITY",
+      description = "A replica's CPU request (default: ${DEFAULT-VALUE}).")
+  String cpu;
+
+  @Option(
+      names = "--memory",
+      defaultValue = "2Gi",
+      paramLabel = "QUANTITY",
+      description = "A replica's memory request and limit (default: ${DEFAULT-VALUE}).")
+  String memory;
+
+  @Option(
+      names = "--storage",
+      defaultValue = "40Gi",
+      paramLabel = "QUANTITY",
+      description = "The size of a replica's volume (default: ${DEFAULT-VALUE}).")
+  String storage;
+
+  @Option(
+      names = "--storage-class",
+      paramLabel = "NAME",
+      description = "The storage class, instead of the default one.")
+  @Nullable String storageClass;
+
+  @Override
+  public Integer call() {
+    KubernetesManifests manifests = new KubernetesManifests(configOption.loadConfig(), image);
+    String text =
+        switch (part) {
+          case CLUSTER ->
+              manifests.formatCluster(
+                  new KubernetesManifests.Resources(cpu, memory, storage),
+                  witnessZone,
+                  storageClass);
+          case INIT -> manifests.formatInitJob();
+          case RESTART -> manifests.formatRestartJob();
+        };
+    spec.commandLine().getOut().println(text.stripTrailing());
+    return 0;
+  }
+}

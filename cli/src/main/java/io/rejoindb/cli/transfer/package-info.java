@@ -1,2 +1,0 @@
-/** Records into and out of a live cluster: export, import and the restore of selected records. */
-package io.rejoindb.cli.transfer;

@@ -1,0 +1,4 @@
+package io.rejoindb.consensus.model;
+
+/** Where the leader of {@code term} listens. */
+public record LeaderHint(MemberName name, Address address, Term term) {}

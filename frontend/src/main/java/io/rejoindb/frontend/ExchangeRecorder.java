@@ -1,0 +1,96 @@
+package io.rejoindb.frontend;
+
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.resp.Reply;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the answered exchanges of one event loop. It counts each in memory of its own, and passes
+ * a few hundred a second to the shared {@link Diagnostics}.
+ */
+final class ExchangeRecorder {
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Under overload every request is slow. */
+  private static final int MAX_SLOW_ENTRIES_PER_WINDOW = 16;
+
+  /** The sampling interval starts each window at 1, and doubles after this many samples. */
+  private static final int SAMPLES_PER_DOUBLING = 16;
+
+  private static final int MAX_DOUBLING_COUNT = 11;
+
+  private final CommandStatistics commandStatistics = new CommandStatistics();
+
+  /** A fixed interval could stay in phase with a client's sequence of commands. */
+  private final SplittableRandom random = new SplittableRandom(0);
+
+  private long windowStartNanos;
+  private int slowEntryCount;
+  private long maxLoggedNanos;
+  private int sampleCount;
+  private int samplingInterval = 1;
+  private int unsampledCount;
+
+  CommandStatistics getCommandStatistics() {
+    return commandStatistics;
+  }
+
+  void recordExchange(ClientState client, Exchange exchange, Reply reply, long nowNanos) {
+    long latencyNanos = nowNanos - exchange.getArrivalNanos();
+    commandStatistics.recordCall(exchange.getCommandIndex(), latencyNanos, reply);
+    if (!exchange.hasMeasuredRequest()) {
+      return;
+    }
+    if (sampleCount == 0 || nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      startWindow(nowNanos);
+    }
+    if (++unsampledCount >= samplingInterval) {
+      takeSample(client.context.diagnostics(), exchange.getRequest(), nowNanos);
+    }
+    SlowLog slowLog = client.context.diagnostics().slowLog;
+    if ((slowEntryCount < MAX_SLOW_ENTRIES_PER_WINDOW || latencyNanos > 2 * maxLoggedNanos)
+        && slowLog.isSlow(latencyNanos)) {
+      slowEntryCount++;
+      maxLoggedNanos = Math.max(maxLoggedNanos, latencyNanos);
+      slowLog.addEntry(client, exchange.getRequest(), latencyNanos);
+    }
+  }
+
+  private void startWindow(long nowNanos) {
+    windowStartNanos = nowNanos;
+    slowEntryCount = 0;
+    maxLoggedNanos = 0;
+    sampleCount = 0;
+    samplingInterval = 1;
+    unsampledCount = 0;
+  }
+
+  /** A sample's weight is the number of requests since the previous sample. */
+  private void takeSample(Diagnostics diagnostics, Request request, long nowNanos) {
+    if (request.getSlot() != Request.NO_SLOT) {
+      diagnostics.slotStatistics.addSample(request, unsampledCount);
+    }
+    byte[] key = findFirstKey(request);
+    if (key != null) {
+      diagnostics.hotKeys.addSample(key, unsampledCount, nowNanos);
+    }
+    unsampledCount = 0;
+    sampleCount++;
+    samplingInterval =
+        1 + random.nextInt(1 << Math.min(sampleCount / SAMPLES_PER_DOUBLING, MAX_DOUBLING_COUNT));
+  }
+
+  private static byte @Nullable [] findFirstKey(Request request) {
+    for (byte[][] arguments : request.listArguments()) {
+      Command command = CommandTable.find(arguments[0]);
+      if (command != null && command.getKeyPositions().first() > 0) {
+        return arguments[command.getKeyPositions().first()];
+      }
+    }
+    return null;
+  }
+}

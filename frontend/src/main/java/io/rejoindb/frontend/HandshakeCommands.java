@@ -1,0 +1,114 @@
+package io.rejoindb.frontend;
+
+import io.rejoindb.config.PasswordHashes;
+import io.rejoindb.frontend.LocalCommand.Kind;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** {@code AUTH} and {@code HELLO}. */
+final class HandshakeCommands {
+  private static final Reply WRONG_PASSWORD =
+      Reply.error("WRONGPASS invalid username-password pair or user is disabled.");
+  private static final Reply HELLO_WITHOUT_AUTH =
+      Reply.error(
+          "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO"
+              + " <proto> AUTH <user> <pass> option can be used to authenticate the client and"
+              + " select the RESP protocol version at the same time");
+
+  private HandshakeCommands() {}
+
+  static List<LocalCommand> createCommands() {
+    return List.of(
+        LocalCommand.create("auth", -2, Kind.HANDSHAKE, HandshakeCommands::executeAuth),
+        LocalCommand.create("hello", -1, Kind.HANDSHAKE, HandshakeCommands::executeHello));
+  }
+
+  private static Reply executeAuth(ClientState client, LocalArguments arguments) {
+    if (arguments.getCount() > 3) {
+      return Errors.SYNTAX;
+    }
+    String userName = arguments.getCount() == 3 ? arguments.getText(1) : "default";
+    byte[] password = arguments.getBytes(arguments.getCount() - 1);
+    return authenticate(client, userName, password) ? Reply.OK : WRONG_PASSWORD;
+  }
+
+  private static Reply executeHello(ClientState client, LocalArguments arguments) {
+    RespVersion version = client.version;
+    if (arguments.getCount() > 1) {
+      OptionalLong number = arguments.parseLong(1);
+      if (number.isEmpty()) {
+        return Reply.error("ERR Protocol version is not an integer or out of range");
+      }
+      if (number.getAsLong() != 2 && number.getAsLong() != 3) {
+        return Reply.error("NOPROTO unsupported protocol version");
+      }
+      version = number.getAsLong() == 2 ? RespVersion.RESP2 : RespVersion.RESP3;
+    }
+    Reply result = applyHelloOptions(client, arguments);
+    if (result instanceof Reply.SimpleError) {
+      return result;
+    }
+    client.version = version;
+    return describeServer(client);
+  }
+
+  private static Reply applyHelloOptions(ClientState client, LocalArguments arguments) {
+    int userIndex = 0;
+    int nameIndex = 0;
+    int index = 2;
+    while (index < arguments.getCount()) {
+      String option = arguments.getKeyword(index);
+      if (option.equals("auth") && index + 2 < arguments.getCount()) {
+        userIndex = index + 1;
+        index += 3;
+      } else if (option.equals("setname") && index + 1 < arguments.getCount()) {
+        nameIndex = index + 1;
+        index += 2;
+      } else {
+        // The option is not quoted: with a word missing, it may be the password.
+        return Reply.error("ERR Syntax error in HELLO option at position " + index);
+      }
+    }
+    if (userIndex > 0
+        && !authenticate(client, arguments.getText(userIndex), arguments.getBytes(userIndex + 1))) {
+      return WRONG_PASSWORD;
+    }
+    if (client.role == null) {
+      return HELLO_WITHOUT_AUTH;
+    }
+    return nameIndex > 0
+        ? ConnectionCommands.setName(client, arguments.getText(nameIndex))
+        : Reply.OK;
+  }
+
+  private static boolean authenticate(ClientState client, String userName, byte[] password) {
+    Optional<PasswordHashes.Entry> entry =
+        client.context.authenticator().passwordHashes().get().findEntry(userName, password);
+    entry.ifPresent(accepted -> {
+      client.role = accepted.role();
+      client.passwordEntry = accepted;
+    });
+    return entry.isPresent();
+  }
+
+  private static Reply describeServer(ClientState client) {
+    return Reply.map(
+        Reply.bulk("server"),
+        Reply.bulk(ServerCommands.SERVER_NAME),
+        Reply.bulk("version"),
+        Reply.bulk(ServerCommands.COMPATIBLE_VERSION),
+        Reply.bulk("proto"),
+        Reply.integer(client.version == RespVersion.RESP2 ? 2 : 3),
+        Reply.bulk("id"),
+        Reply.integer(client.id),
+        Reply.bulk("mode"),
+        Reply.bulk("cluster"),
+        Reply.bulk("role"),
+        Reply.bulk(client.context.replica().findSession() != null ? "master" : "replica"),
+        Reply.bulk("modules"),
+        Reply.array());
+  }
+}

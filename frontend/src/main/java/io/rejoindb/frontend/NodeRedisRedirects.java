@@ -1,0 +1,27 @@
+package io.rejoindb.frontend;
+
+import io.rejoindb.records.request.Request;
+import io.rejoindb.resp.Reply;
+
+/**
+ * After {@code MOVED} to an address that its reloaded slot map lacks, node-redis sends a command
+ * without a key to a random group, and takes the reply for this group's. After {@code ASK}, it uses
+ * that address or fails the call.
+ */
+final class NodeRedisRedirects {
+  private NodeRedisRedirects() {}
+
+  static boolean isNodeRedis(ClientState client) {
+    return client.libraryName.startsWith("node-redis");
+  }
+
+  /** {@code SCAN} keeps {@code MOVED}: without a reload, it would return to this member forever. */
+  static Reply adaptRedirection(ClientState client, Request request, Reply redirection) {
+    boolean needsAsk =
+        request.getSlot() == Request.NO_SLOT
+            && isNodeRedis(client)
+            && request.listCommands().stream()
+                .noneMatch(words -> new LocalArguments(words).getKeyword(0).equals("scan"));
+    return needsAsk ? Errors.convertToAsk((Reply.SimpleError) redirection) : redirection;
+  }
+}

@@ -1,0 +1,113 @@
+package io.rejoindb.frontend;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.records.execution.RequestService;
+import io.rejoindb.transport.NettyTaskLoop;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Serves a leader's {@link RequestMirror} like a client, on an event loop and within a memory
+ * budget of its own, and discards the encoded replies. Thread-safe.
+ */
+public final class ShadowFrontend {
+  private static final long MEMORY_BUDGET_BYTES = 4 << 20;
+
+  /** Bounds the work of requests with large replies, as a slow client would. */
+  private static final long REPLY_BYTES_PER_SECOND = 16 << 20;
+
+  private static final long MAX_REPLY_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * After this long at the rate limit, the connection is closed, and the leader opens another. That
+   * discards the requests in the socket buffers, whose replies could take hours.
+   */
+  private static final long MAX_BUSY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final FrontendContext context;
+
+  /** {@code shadowRequests} is the request path of a {@code ShadowService}. */
+  public ShadowFrontend(Frontend frontend, RequestService shadowRequests, EventLoop eventLoop) {
+    FrontendContext served = frontend.getContext();
+    context =
+        new FrontendContext(
+            served.options(),
+            served.clusterId(),
+            Authenticator.NONE,
+            served.topology(),
+            served.replica(),
+            shadowRequests,
+            served.topologyReplies(),
+            new MemoryBudget(MEMORY_BUDGET_BYTES),
+            new RequestCountLimit(),
+            new Diagnostics(),
+            new ConnectionLoops(eventLoop, 0),
+            // These two are never connected, so a mirrored request cannot leave the process.
+            new RequestMirror(),
+            new HandoverState(new NettyTaskLoop(eventLoop)));
+  }
+
+  /** Takes over an authenticated peer connection. It must be called on that connection's loop. */
+  public void acceptChannel(Channel channel) {
+    channel.config().setAutoRead(false);
+    channel.pipeline().addLast(new EarlyInput());
+    ConnectionLoop loop = context.loops().getCoreLoop();
+    Runnable serveChannel =
+        () -> {
+          channel
+              .pipeline()
+              .addLast(
+                  new ReplySink(loop::getNanos), new ClientConnection(context, loop, channel, 0));
+          if (channel.isOpen()) {
+            channel.pipeline().remove(EarlyInput.class);
+          }
+        };
+    channel.eventLoop().execute(() -> loop.adoptChannel(channel, serveChannel));
+  }
+
+  public FrontendMetrics getMetrics() {
+    return context.loops().sumMetrics();
+  }
+
+  static final class ReplySink extends ChannelOutboundHandlerAdapter {
+    private final LongSupplier clock;
+    private long idleNanos;
+    private long busyNanos;
+
+    ReplySink(LongSupplier clock) {
+      this.clock = clock;
+      idleNanos = clock.getAsLong();
+    }
+
+    @Override
+    public void write(
+        ChannelHandlerContext handlerContext, Object message, ChannelPromise promise) {
+      ByteBuf replies = (ByteBuf) message;
+      long nowNanos = clock.getAsLong();
+      // busyNanos grows only while the replies take over two thirds of the rate limit.
+      busyNanos = Math.max(0, busyNanos - 2 * Math.max(0, nowNanos - idleNanos));
+      long replyNanos = TimeUnit.SECONDS.toNanos(replies.readableBytes()) / REPLY_BYTES_PER_SECOND;
+      busyNanos += replyNanos;
+      long delayNanos = Math.max(0, idleNanos - nowNanos) + replyNanos;
+      idleNanos = nowNanos + delayNanos;
+      replies.release();
+      if (busyNanos > MAX_BUSY_NANOS) {
+        handlerContext.executor().execute(handlerContext::close);
+      }
+      if (delayNanos <= MAX_REPLY_BURST_NANOS) {
+        // Not within this call: a socket completes no write before the flush.
+        handlerContext.executor().execute(promise::trySuccess);
+      } else {
+        handlerContext
+            .executor()
+            .schedule(() -> promise.trySuccess(), delayNanos, TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.rejoindb.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.rejoindb.config.TlsFiles;
+import io.rejoindb.transport.TestCertificates;
+import io.rejoindb.transport.TlsSecurity;
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.Collections;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClientTlsTest extends FrontendTestBase {
+  @Test
+  void servesOnlyTlsClientsOnCoreAndWorkerLoops() throws Exception {
+    SocketFactory factory = startTlsLeader();
+
+    String[] heavyLoad = Collections.nCopies(20_000, "INCR b").toArray(String[]::new);
+    assertThat(server.connect(factory).callAll(heavyLoad).getLast()).isEqualTo("20000");
+    assertThatThrownBy(() -> server.connect().call("SET b plaintext"))
+        .isInstanceOf(IOException.class);
+    assertThat(server.connect(factory).call("GET b")).isEqualTo("20000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.2, 0", "TLSv1.2, 1", "TLSv1.2, 20000", "TLSv1.3, 1", "TLSv1.3, 20000"})
+  void answersEveryRequestSentBeforeClientShutDownItsOutput(String protocol, int requestCount)
+      throws Exception {
+    SSLSocket socket = (SSLSocket) startTlsLeader().createSocket();
+    socket.setEnabledProtocols(new String[] {protocol});
+    client = server.connect(socket);
+    client.call("PING");
+
+    client.send(Collections.nCopies(requestCount, "INCR b").toArray(String[]::new));
+    client.shutdownOutput();
+
+    for (int value = 1; value <= requestCount; value++) {
+      assertThat(client.receive()).isEqualTo(Integer.toString(value));
+    }
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  /** Returns a factory whose sockets trust the server. */
+  private SocketFactory startTlsLeader() throws Exception {
+    TlsFiles files = TestCertificates.writeFiles(directory.resolve("tls"));
+    server =
+        new FrontendFixture(
+            directory, FrontendFixture.LONG_TIMEOUTS, false, new TlsSecurity(files));
+    server.replica.startServing();
+    var builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    return ((JdkSslContext) builder.trustManager(files.caFile().toFile()).build())
+        .context()
+        .getSocketFactory();
+  }
+}

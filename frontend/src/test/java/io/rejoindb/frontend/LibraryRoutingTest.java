@@ -1,0 +1,146 @@
+package io.rejoindb.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.resp.Reply;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The replies that depend on how the client's library routes its commands. */
+class LibraryRoutingTest extends FrontendTestBase {
+  @Test
+  void refusesCommandsWithoutAKeyOnTheDefaultConnectionOfLettuce() throws IOException {
+    startLeader();
+    client.call("SET b 1");
+
+    try (RespSocket lettuce = server.connect()) {
+      lettuce.callAll("CLIENT SETINFO LIB-NAME Lettuce(spring-data-redis_v4.2.0)", "CLUSTER MYID");
+
+      assertThat(lettuce.callAll("KEYS *", "DBSIZE", "SCAN 0", "FLUSHALL"))
+          .allMatch(reply -> reply.startsWith("-ERR Lettuce's default connection"));
+      assertThat(lettuce.call("PING")).isEqualTo("PONG");
+    }
+    assertThat(client.call("GET b")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Lettuce, PING, PING", "Lettuce, GET b, CLUSTER MYID", "jedis, PING, CLUSTER MYID"})
+  void executesCommandsWithoutAKeyOnOtherConnections(
+      String libraryName, String firstCommand, String secondCommand) throws IOException {
+    startLeader();
+
+    client.callAll("CLIENT SETINFO LIB-NAME " + libraryName, firstCommand, secondCommand);
+
+    assertThat(client.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "redis-py, 7.4.0, READONLY, '[1, 3, 1, 3]'",
+    "redis-py, 7.4.0, READWRITE, '[3, 3]'",
+    "redis-py, 5.0.8, READONLY, '[3, 3]'",
+    "node-redis, 6.4.0, READWRITE, '[3, 1, 3, 1]'",
+    "ioredis, 6.2.0, READONLY, '[3, 3]'"
+  })
+  void givesRedisPyNoFollowerToReadFrom(
+      String libraryName, String version, String modeCommand, String expectedNodeCounts)
+      throws IOException {
+    startLeader();
+    client.callAll(
+        "CLIENT SETINFO LIB-NAME " + libraryName, "CLIENT SETINFO LIB-VER " + version, modeCommand);
+
+    assertThat(fetchNodeCounts()).hasToString(expectedNodeCounts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Before 5.1, redis-py ignores the nodes of a repeated range",
+      withExceptions = AssertionError.class)
+  void givesEarlierRedisPyNoFollowerToReadFrom() throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 5.0.8", "READONLY");
+
+    assertThat(fetchNodeCounts().getFirst()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "node-redis 5.0 sends neither its name nor READONLY before CLUSTER SLOTS",
+      withExceptions = AssertionError.class)
+  void givesEarlierNodeRedisNoFollowerToReadFrom() throws IOException {
+    startLeader();
+
+    assertThat(fetchNodeCounts().getLast()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "jedis, SCAN 0 MATCH {b}:*, -MOVED 3300",
+    "jedis, SCAN 0 COUNT 5 MATCH *{b}* TYPE hash, -MOVED 3300",
+    "jedis, SCAN 0 MATCH {c}:*, '[0, [{c}:1]]'",
+    "jedis, SCAN 0 MATCH {a}:*, '[0, []]'",
+    "jedis, SCAN 0 MATCH {*}:*, '[0, [{c}:1]]'",
+    "jedis, SCAN 0 MATCH, -ERR syntax",
+    "jedis, KEYS {b}:*, []",
+    "redis-py, SCAN 0 MATCH {b}:*, '[0, []]'"
+  })
+  void redirectsOnlyAScanOfJedisForASlotThatHasLeft(
+      String libraryName, String command, String expectedPrefix) throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME " + libraryName, "SET {c}:1 x");
+    server.topology.setOwnership(
+        SlotOwnership.createInitial(SlotSet.ofRange(0, 8191).ranges())
+            .assignSlots(SlotSet.ofRange(0, 3999), 1, new GroupId(1)));
+
+    assertThat(client.call(command)).startsWith(expectedPrefix);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "node-redis, DBSIZE, -ASK 0",
+    "node-redis(tag), KEYS *, -ASK 0",
+    "node-redis, FLUSHALL, -ASK 0",
+    "node-redis, scan 0, -MOVED 0",
+    "node-redis, GET b, -MOVED 3300",
+    "node-redis, SET b 1, -MOVED 3300",
+    "jedis, DBSIZE, -MOVED 0"
+  })
+  void redirectsACommandWithoutAKeyOfNodeRedisWithAsk(
+      String libraryName, String command, String expectedPrefix) throws IOException {
+    startFollower();
+    server.setLeader("orders-0-1");
+    client.call("CLIENT SETINFO LIB-NAME " + libraryName);
+
+    assertThat(client.call(command)).isEqualTo(expectedPrefix + " 127.0.0.1:7003");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "node-redis, GET b, -MOVED 3300",
+    "node-redis, DBSIZE, -ASK 0",
+    "node-redis, SCAN 0, -MOVED 0",
+    "ioredis, GET b, -ASK 3300"
+  })
+  void redirectsAReadOfAKeyOfNodeRedisWithMovedAfterReadOnly(
+      String libraryName, String command, String expectedPrefix) throws IOException {
+    startFollower();
+    server.setLeader("orders-0-1");
+    client.callAll("READONLY", "CLIENT SETINFO LIB-NAME " + libraryName);
+
+    assertThat(client.call(command)).startsWith(expectedPrefix);
+  }
+
+  /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */
+  private List<Integer> fetchNodeCounts() throws IOException {
+    client.send("CLUSTER SLOTS");
+    return ((Reply.Array) client.receiveReply())
+        .elements().stream().map(entry -> ((Reply.Array) entry).elements().size() - 2).toList();
+  }
+}

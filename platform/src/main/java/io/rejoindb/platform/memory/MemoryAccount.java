@@ -1,0 +1,83 @@
+package io.rejoindb.platform.memory;
+
+/** The sum of one connection's reservations for one {@link MemoryUse}. Thread-safe. */
+public final class MemoryAccount {
+  final MemoryUse use;
+  private final MemoryBudget budget;
+  private long usedBytes;
+
+  // Written under the locks of both this account and the budget, so either suffices for reading.
+
+  /** What the account may use beyond its allowance. */
+  long grantedBytes;
+
+  /** The part of {@link #grantedBytes} that is from the pool. The rest is an overdraft. */
+  long pooledBytes;
+
+  MemoryAccount(MemoryBudget budget, MemoryUse use) {
+    this.budget = budget;
+    this.use = use;
+  }
+
+  /** Returns a reservation of 0 bytes. */
+  public Reservation createReservation() {
+    return new Reservation(this);
+  }
+
+  public synchronized boolean exceedsAllowance() {
+    return grantedBytes > 0;
+  }
+
+  /** Returns whether other accounts wait for the overdraft that this one holds. */
+  public boolean isBlockingOthers() {
+    return budget.isBlockingOthers(this);
+  }
+
+  synchronized boolean tryReserve(long bytes) {
+    long excessBytes = computeExcess(bytes);
+    boolean isGranted =
+        (!isOverdrawn() && excessBytes <= grantedBytes)
+            || (excessBytes <= use.getMaxOptionalBytes() && budget.tryGrow(this, excessBytes));
+    usedBytes += isGranted ? bytes : 0;
+    return isGranted;
+  }
+
+  synchronized boolean reserveOrWait(long bytes, Runnable onAvailable) {
+    long excessBytes = computeExcess(bytes);
+    boolean isGranted =
+        excessBytes <= grantedBytes || budget.growOrWait(this, excessBytes, onAvailable);
+    usedBytes += isGranted ? bytes : 0;
+    return isGranted;
+  }
+
+  synchronized void forceReserve(long bytes) {
+    if (computeExcess(bytes) > grantedBytes) {
+      budget.forceGrow(this, computeExcess(bytes));
+    }
+    usedBytes += bytes;
+  }
+
+  synchronized void release(long bytes) {
+    usedBytes -= bytes;
+    long excessBytes = computeExcess(0);
+    if (isOverdrawn() || MemoryBudget.roundUpToBlock(excessBytes) < grantedBytes) {
+      budget.shrink(this, excessBytes);
+    }
+  }
+
+  void cancelWait() {
+    budget.cancelWait(this);
+  }
+
+  boolean isOverdrawn() {
+    return grantedBytes > pooledBytes;
+  }
+
+  private long computeExcess(long additionalBytes) {
+    return Math.max(0, usedBytes + additionalBytes - use.getAllowanceBytes());
+  }
+
+  public synchronized long getReservedBytes() {
+    return usedBytes;
+  }
+}

@@ -1,0 +1,31 @@
+package io.rejoindb.records.execution;
+
+import io.rejoindb.platform.concurrent.TaskLoop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** The parts of the request path that live as long as one serving session. Thread-safe. */
+public final class ActiveSession {
+  public final SessionContext context;
+  public final WriteExecutor executor;
+
+  /** Whether requests must wait until the executor knows the disputed slots. */
+  public final boolean mayHaveDisputes;
+
+  private final Map<TaskLoop, ReadBarrier> barriersByLoop = new ConcurrentHashMap<>();
+
+  ActiveSession(
+      SessionContext context, Consumer<WriterHandle> writerListener, boolean mayHaveDisputes) {
+    this.mayHaveDisputes = mayHaveDisputes;
+    this.context = context;
+    executor = new WriteExecutor(context, writerListener);
+  }
+
+  ReadBarrier getReadBarrier(TaskLoop loop) {
+    ReadBarrier barrier = barriersByLoop.get(loop);
+    return barrier != null
+        ? barrier
+        : barriersByLoop.computeIfAbsent(loop, _ -> new ReadBarrier(context, loop));
+  }
+}

@@ -1,0 +1,222 @@
+package io.rejoindb.records.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.keyspace.OwnershipCache;
+import io.rejoindb.records.keyspace.Timeline;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.store.GroupState;
+import io.rejoindb.store.RowStore;
+import io.rejoindb.store.SnapshotPin;
+import io.rejoindb.store.StoreException;
+import io.rejoindb.store.StoreLease;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request path of one replica. Between {@link #startServing} and {@link #stopServing} it
+ * executes the requests of {@link RequestRouter}s. Any thread may call it. If one thread runs all
+ * its loops and workers, it is deterministic.
+ */
+public final class RequestService {
+  private record SessionTimeline(
+      HistoryId historyId, AtomicReference<@Nullable Timeline> committed) {}
+
+  private final ServingOptions options;
+  private final ServingPort port;
+  private final TaskLoop writerLoop;
+  private final Workers workers;
+  private final Consumer<Throwable> failureHandler;
+  private volatile @Nullable ActiveSession activeSession;
+  private volatile @Nullable SessionTimeline latestTimeline;
+  private BooleanSupplier disputeCheck = () -> false;
+  private Consumer<WriterHandle> writerListener = _ -> {};
+
+  /**
+   * Creates a service that does not serve yet.
+   *
+   * @param writerLoop runs the write executor
+   * @param failureHandler is told, on any thread, that a request could not be executed. The session
+   *     has ended by then.
+   */
+  public RequestService(
+      ServingOptions options,
+      ServingPort port,
+      TaskLoop writerLoop,
+      Workers workers,
+      Consumer<Throwable> failureHandler) {
+    this.options = options;
+    this.port = port;
+    this.writerLoop = writerLoop;
+    this.workers = workers;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Makes later sessions call {@code listener} on the writer's loop, before their first entry. */
+  public synchronized void setWriterListener(Consumer<WriterHandle> listener) {
+    writerListener = listener;
+  }
+
+  /**
+   * Makes a later session hold requests until its writer listener has run, if {@code check} holds.
+   */
+  public synchronized void setDisputeCheck(BooleanSupplier check) {
+    disputeCheck = check;
+  }
+
+  /** Starts to execute requests under {@code session}. */
+  public synchronized void startServing(ServingSession session, RowStore store) {
+    store.retainCache();
+    stopServing();
+    ApplySignal applySignal = new ApplySignal(store);
+    Consumer<Throwable> onFailure =
+        failure -> {
+          // Work that outlives its session may find the next leader's rows under its own changes.
+          if (!applySignal.isClosed()
+              || failure instanceof StoreException
+              || failure instanceof Error) {
+            reportFailure(failure);
+          }
+        };
+    ActiveSession started =
+        new ActiveSession(
+            new SessionContext(
+                session,
+                options,
+                port,
+                store,
+                applySignal,
+                new OwnershipCache(),
+                new AtomicReference<>(),
+                new AtomicReference<>(),
+                writerLoop,
+                workers,
+                onFailure),
+            writerListener,
+            disputeCheck.getAsBoolean());
+    activeSession = started;
+    started.executor.start();
+  }
+
+  /** Ends the serving session, if there is one. Does not wait. */
+  public synchronized void stopServing() {
+    ActiveSession ended = activeSession;
+    if (ended != null) {
+      if (ended.context.committedTimeline().get() != null) {
+        latestTimeline =
+            new SessionTimeline(
+                ended.context.session().history().id(), ended.context.committedTimeline());
+      }
+      activeSession = null;
+      ended.executor.stop();
+      ended.context.applySignal().close();
+      ended.context.store().releaseCache();
+    }
+  }
+
+  /** Must be called whenever the store's applied index has advanced. */
+  public void onApplied() {
+    ActiveSession current = activeSession;
+    if (current != null) {
+      current.context.applySignal().notifySubscribers();
+    }
+  }
+
+  public @Nullable ServingSession findSession() {
+    ActiveSession current = activeSession;
+    return current == null ? null : current.context.session();
+  }
+
+  /** Returns a timeline with every acknowledged write, or null unless this replica serves. */
+  public @Nullable Timeline findTimeline() {
+    ActiveSession current = activeSession;
+    return current == null ? null : current.context.committedTimeline().get();
+  }
+
+  /** Returns a timeline with every write that this process has acknowledged in that history. */
+  public @Nullable Timeline findLatestTimeline(HistoryId historyId) {
+    Timeline current = findTimeline();
+    if (current != null) {
+      return current;
+    }
+    SessionTimeline ended = latestTimeline;
+    return ended != null && ended.historyId.equals(historyId) ? ended.committed.get() : null;
+  }
+
+  /** Returns the committed, confirmed and undisputed ranges, or none unless this replica serves. */
+  public List<SlotAssignment> listServedRanges() {
+    ActiveSession current = activeSession;
+    SlotOwnership ownership = current == null ? null : current.context.committedOwnership().get();
+    if (current == null || ownership == null || ownership.needsConfirmation()) {
+      return List.of();
+    }
+    SlotSet disputed = current.executor.getDisputedSlots();
+    return ownership.assignments().stream()
+        .filter(SlotAssignment::isOwned)
+        .flatMap(owned ->
+            disputed.isEmpty()
+                ? Stream.of(owned)
+                : new SlotSet(List.of(owned.slots()))
+                    .subtract(disputed).ranges().stream()
+                        .map(range -> new SlotAssignment(range, owned.epoch(), null)))
+        .toList();
+  }
+
+  /** Makes the next entry change the group's format and settings, if this replica serves. */
+  public void requestGroupState(GroupState state) {
+    ActiveSession current = activeSession;
+    if (current != null) {
+      current.executor.requestGroupState(state);
+    }
+  }
+
+  /**
+   * Runs {@code encoding}, which reads a slice of the streamed reply of {@code request}, on a
+   * worker. The result is false if the reply cannot be continued, because the store has closed or
+   * failed. The request must not be released before that result.
+   */
+  public CompletableFuture<Boolean> encodeSlice(Request request, Runnable encoding) {
+    SnapshotPin pin = requireNonNull(request.findPin(), "the reply is not streamed");
+    return CompletableFuture.supplyAsync(
+        () -> tryEncodeSlice(pin, encoding),
+        task -> workers.executeTask(Workers.Pool.REPLY_SLICES, task));
+  }
+
+  public ServingPort getPort() {
+    return port;
+  }
+
+  public @Nullable ActiveSession getActiveSession() {
+    return activeSession;
+  }
+
+  /** Ends the session, and passes {@code failure} to the failure handler. */
+  public void reportFailure(Throwable failure) {
+    stopServing();
+    failureHandler.accept(
+        failure instanceof StoreException wrapper ? requireNonNull(wrapper.getCause()) : failure);
+  }
+
+  private boolean tryEncodeSlice(SnapshotPin pin, Runnable encoding) {
+    try (StoreLease lease = pin.tryLease()) {
+      if (lease != null) {
+        encoding.run();
+      }
+      return lease != null;
+    } catch (RuntimeException | Error failure) {
+      reportFailure(failure);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.rejoindb.records.execution;
+
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.keyspace.OwnershipCache;
+import io.rejoindb.records.keyspace.Timeline;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.RowStore;
+import io.rejoindb.store.RowView;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parts of one serving session get from their host. Any thread may use it.
+ *
+ * @param committedTimeline covers every acknowledged write; null until the writer has started
+ * @param committedOwnership that of the last committed entry; null until the writer has started
+ */
+public record SessionContext(
+    ServingSession session,
+    ServingOptions options,
+    ServingPort port,
+    RowStore store,
+    ApplySignal applySignal,
+    OwnershipCache ownershipCache,
+    AtomicReference<@Nullable Timeline> committedTimeline,
+    AtomicReference<@Nullable SlotOwnership> committedOwnership,
+    TaskLoop writerLoop,
+    Workers workers,
+    Consumer<Throwable> failureHandler) {
+
+  /**
+   * Returns whether the session's entries are discarded, so that waiting for an effect never ends.
+   */
+  boolean isShadow() {
+    return session.term().equals(ShadowService.TERM);
+  }
+
+  /**
+   * Runs {@code action} on a snapshot, on a worker. Returns false if the store is closed or failed.
+   */
+  boolean tryReadSnapshot(Consumer<RowReader> action) {
+    try (RowView snapshot = store.tryOpenSnapshot()) {
+      if (snapshot != null) {
+        action.accept(snapshot);
+      }
+      return snapshot != null;
+    } catch (RuntimeException | Error failure) {
+      failureHandler.accept(failure);
+      return false;
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** Sizes replies, and encodes them in bounded slices. */
-package io.rejoindb.records.reply;

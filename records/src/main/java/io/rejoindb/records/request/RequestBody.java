@@ -1,0 +1,136 @@
+package io.rejoindb.records.request;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.LargeValue;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link Request} executes: a command with its arguments, or a transaction.
+ *
+ * @param largeValues the arguments to stage before the execution
+ * @param queuedBodies the commands of a transaction
+ */
+@SuppressWarnings("ArrayRecordComponent") // Records of this type are never compared.
+record RequestBody(
+    Command command,
+    byte[][] arguments,
+    List<LargeValue> largeValues,
+    List<RequestBody> queuedBodies,
+    @Nullable WatchSet watchSet) {
+  static final byte[][] NO_ARGUMENTS = {};
+  static final RequestBody EMPTY =
+      new RequestBody(
+          Command.createInternal(_ -> Reply.NULL), NO_ARGUMENTS, List.of(), List.of(), null);
+
+  private static final Command DBSIZE =
+      requireNonNull(CommandTable.find("DBSIZE".getBytes(US_ASCII)));
+  private static final Set<String> LISTING_NAMES = Set.of("keys", "scan", "randomkey", "dbsize");
+  private static final Set<String> FLUSH_NAMES = Set.of("flushall", "flushdb");
+  private static final byte[][] MULTI = {"MULTI".getBytes(US_ASCII)};
+  private static final byte[][] EXEC = {"EXEC".getBytes(US_ASCII)};
+
+  /**
+   * Creates a body that replies an array with the reply of each of {@code queued}, or the null
+   * array if a key of {@code watchSet} has changed.
+   */
+  static RequestBody createTransaction(List<RequestBody> queued, @Nullable WatchSet watchSet) {
+    Command command =
+        Command.createInternal(keyspace ->
+            watchSet != null && watchSet.hasChanged(keyspace)
+                ? Reply.NULL_ARRAY
+                : Reply.array(queued.stream().map(each -> each.execute(keyspace)).toList()));
+    List<LargeValue> largeValues =
+        queued.stream().flatMap(each -> each.largeValues.stream()).toList();
+    return new RequestBody(command, NO_ARGUMENTS, largeValues, queued, watchSet);
+  }
+
+  Reply execute(KeyspaceReader keyspace) {
+    try {
+      return command.execute(keyspace, arguments);
+    } catch (CommandException failure) {
+      return failure.toReply();
+    }
+  }
+
+  /** Returns whether the command reads only which keys exist, their types and expiry times. */
+  boolean isListing() {
+    return LISTING_NAMES.contains(command.getName());
+  }
+
+  boolean isFlush() {
+    return FLUSH_NAMES.contains(command.getName());
+  }
+
+  boolean isKeyCount() {
+    return command.equals(DBSIZE);
+  }
+
+  /**
+   * Returns this transaction's {@code reply} with {@code keyCount} added to each {@code DBSIZE}.
+   */
+  Reply addToKeyCounts(Reply reply, long keyCount) {
+    if (!(reply instanceof Reply.Array array)) {
+      return reply;
+    }
+    List<Reply> elements = new ArrayList<>(array.elements());
+    for (int index = 0; index < elements.size(); index++) {
+      if (queuedBodies.get(index).isKeyCount()
+          && elements.get(index) instanceof Reply.Int(long value)) {
+        elements.set(index, Reply.integer(value + keyCount));
+      }
+    }
+    return Reply.array(elements);
+  }
+
+  /** Returns the first key, or null if the command has no key of its own. */
+  byte @Nullable [] findFirstKey() {
+    int index = command.getKeyPositions().first();
+    return index == 0 ? null : arguments[index];
+  }
+
+  /** Returns the name and arguments of the command, or of a transaction's first command. */
+  byte[][] getFirstCommand() {
+    return queuedBodies.isEmpty() ? arguments : queuedBodies.getFirst().arguments;
+  }
+
+  /**
+   * Returns the commands with which a client sends this request: one, or those from {@code MULTI}
+   * to {@code EXEC}. The list is empty if the request uses a watch set, which no other process has,
+   * or a command that its name does not identify.
+   */
+  List<byte[][]> listCommands() {
+    if (isTableCommand()) {
+      return List.<byte[][]>of(arguments);
+    }
+    List<byte[][]> commands = new ArrayList<>();
+    if (watchSet == null
+        && !queuedBodies.isEmpty()
+        && queuedBodies.stream().allMatch(RequestBody::isTableCommand)) {
+      commands.add(MULTI);
+      queuedBodies.forEach(queued -> commands.add(queued.arguments));
+      commands.add(EXEC);
+    }
+    return commands;
+  }
+
+  private boolean isTableCommand() {
+    return arguments.length > 0 && command.equals(CommandTable.find(arguments[0]));
+  }
+
+  /** Returns the name and arguments of the command, or of each command of a transaction. */
+  List<byte[][]> listArguments() {
+    return arguments.length > 0
+        ? List.<byte[][]>of(arguments)
+        : queuedBodies.stream().map(queued -> queued.arguments).toList();
+  }
+}

@@ -1,7 +1,0 @@
-package io.rejoindb.records.store;
-
-/** Keeps a store open. Using RocksDB after it has closed would crash the process. */
-public interface StoreLease extends AutoCloseable {
-  @Override
-  void close();
-}

@@ -1,7 +1,0 @@
-package io.rejoindb.server.gossip;
-
-import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.Watermark;
-
-/** A position that {@code group} has committed. */
-public record GroupWatermark(GroupId group, Watermark watermark) {}

@@ -1,5 +1,0 @@
-/**
- * Authenticated, framed connections between the processes of a cluster. The package knows nothing
- * of what the frames hold.
- */
-package io.rejoindb.server.transport;

@@ -1,2 +1,0 @@
-/** The file abstraction under a volume, and its implementation on a local directory. */
-package io.rejoindb.storage.disk;

@@ -1,0 +1,61 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.rejoindb</groupId>
+    <artifactId>rejoindb-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+
+  <artifactId>rejoindb-store</artifactId>
+  <description>The row store on RocksDB, and the effects that change it.</description>
+
+  <properties>
+    <!-- One test JVM for every eight cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <classifier>linux64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <!-- Other modules resolve this artifact even in a build that skips the tests. -->
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>

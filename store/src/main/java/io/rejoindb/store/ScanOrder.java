@@ -1,0 +1,7 @@
+package io.rejoindb.store;
+
+/** The direction of a scan. */
+public enum ScanOrder {
+  ASCENDING,
+  DESCENDING
+}

@@ -1,0 +1,210 @@
+package io.rejoindb.topology;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LeaderHint;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.transport.PeerConnector;
+import io.rejoindb.transport.Purpose;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the {@link GossipAgent} of a replica process on its core thread, peer port and volume. */
+public final class Gossip implements OutsideWatermarks {
+  private final Topology topology;
+  private final ClusterDimensions dimensions;
+  private final Consumer<ConfigException> mismatchHandler;
+  private final PeerConnector connector;
+  private final EventLoop coreLoop;
+  private final GossipTraffic traffic = new GossipTraffic();
+  private final GossipAgent agent;
+
+  /**
+   * Creates an idle gossip.
+   *
+   * @param statusSupplier called on the core thread; returns null unless a core runs on this
+   *     member's own volume
+   * @param mismatchHandler is told of a group that the layout lacks. A peer on protocol 1 does not
+   *     compare layouts in the handshake.
+   */
+  public Gossip(
+      Topology topology,
+      PeerConnector connector,
+      EventLoop coreLoop,
+      Supplier<@Nullable ReplicaStatus> statusSupplier,
+      Consumer<ConfigException> mismatchHandler) {
+    this.topology = topology;
+    this.dimensions = topology.getLayout().getDimensions();
+    this.mismatchHandler = mismatchHandler;
+    this.connector = connector;
+    this.coreLoop = coreLoop;
+    this.agent =
+        new GossipAgent(
+            topology,
+            new Host(),
+            new SplittableRandom(),
+            () -> OwnStatus.convert(statusSupplier.get()));
+  }
+
+  /** Accepts and dials neighbors. Any thread may call it. */
+  public void start() {
+    connector.accept(
+        Purpose.GOSSIP,
+        channel -> {
+          connector.findChannelRemote(channel).ifPresent(topology::recordInboundPeer);
+          agent.acceptLink(createLink(channel));
+        });
+    coreLoop.execute(agent::start);
+  }
+
+  /**
+   * Reads the watermarks and claims on {@code disk}, a volume of this cluster, and returns the
+   * member names that it has stored. It precedes {@link #start}, so that no coordinator gets an
+   * empty answer while the volume is being opened. It blocks, and writes nothing.
+   */
+  public List<MemberName> readVolume(Disk disk) {
+    List<GroupWatermark> stored = new WatermarkFile(disk, dimensions.groupCount()).read();
+    coreLoop.execute(() -> agent.getWatermarkStore().addStored(stored));
+    List<StoredClaims> claims = StoredClaimsFile.readEntries(disk);
+    coreLoop.execute(() -> agent.mergeStoredClaims(claims));
+    return MemberNameStore.readNames(disk);
+  }
+
+  /**
+   * Loads watermarks from {@code disk} and saves them there from now on. Only for this member's own
+   * volume: a refused one is never written. Any thread may call it.
+   */
+  public void attachVolume(Disk disk, Executor blockingExecutor) {
+    WatermarkFile file = new WatermarkFile(disk, dimensions.groupCount());
+    CompletableFuture.supplyAsync(file::read, blockingExecutor)
+        .thenAcceptAsync(
+            stored ->
+                agent.getWatermarkStore().attachFile(file, stored, blockingExecutor, coreLoop),
+            coreLoop);
+    coreLoop.execute(() -> agent.attachClaimsFile(new StoredClaimsFile(disk, blockingExecutor)));
+    CompletableFuture.supplyAsync(() -> MemberNameStore.readNames(disk), blockingExecutor)
+        .thenAcceptAsync(
+            names -> agent.getMemberNameStore().attachDisk(disk, names, blockingExecutor),
+            coreLoop);
+  }
+
+  /**
+   * Throws a {@link io.rejoindb.config.ConfigException} if the volume has a watermark of a group
+   * that the layout lacks. Before its settings are replicated, group 0 has no other evidence of a
+   * reduced group count, because its slot range only grows.
+   */
+  public static void validateGroupCount(Disk disk, ClusterLayout layout) {
+    ClusterDimensions dimensions = layout.getDimensions();
+    for (GroupWatermark stored :
+        new WatermarkFile(disk, dimensions.groupCount()).readInitialGroups()) {
+      // Release 0.1.0 saves the watermarks of added groups in this file too.
+      if (stored.group().value() >= layout.getGroupIdLimit()) {
+        throw dimensions.createMismatch("the volume has a watermark of group " + stored.group());
+      }
+    }
+  }
+
+  /** Returns the group count of a replica on peer protocol 1, which is the length of its digest. */
+  public CompletableFuture<Integer> fetchGroupCount(MemberAddress member) {
+    return connector
+        .connect(Purpose.GOSSIP, member.name(), member.address())
+        .thenCompose(channel -> {
+          CompletableFuture<Integer> groupCount = new CompletableFuture<>();
+          GossipLink link = createLink(channel);
+          link.addCloseListener(
+              () -> groupCount.completeExceptionally(new IOException(member + " sent no digest")));
+          link.setReceiver((_, message) -> {
+            if (message instanceof GossipMessage.Digest digest) {
+              groupCount.complete(digest.viewIds().length);
+              link.close();
+            }
+          });
+          link.send(new GossipMessage.Digest(new int[dimensions.groupCount()]));
+          return groupCount;
+        });
+  }
+
+  public GossipTraffic getTraffic() {
+    return traffic;
+  }
+
+  /** Takes the core's hint, on the core thread. */
+  public void onLeaderChanged(@Nullable LeaderHint leader) {
+    agent.onLeaderChanged(leader);
+  }
+
+  /** Takes the ownership that this replica has applied. Any thread may call it. */
+  public void onOwnershipChanged(SlotOwnership ownership) {
+    agent.onOwnershipChanged(ownership);
+  }
+
+  @Override
+  public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
+    agent.fetchWatermarks(timeout, onFetched);
+  }
+
+  /**
+   * Reports the last commit position, closes all links and saves the watermarks. The volume must
+   * stay open until the future completes. Any thread may call it.
+   */
+  public CompletableFuture<?> close() {
+    return CompletableFuture.runAsync(agent::close, coreLoop)
+        .thenComposeAsync(
+            _ ->
+                CompletableFuture.allOf(
+                    agent.getWatermarkStore().saveChanges(),
+                    agent.saveStoredClaims(),
+                    agent.getMemberNameStore().saveChanges()),
+            coreLoop);
+  }
+
+  private GossipLink createLink(Channel channel) {
+    return new ChannelLink(channel, connector.getChannelProtocol(channel), traffic);
+  }
+
+  private final class Host implements GossipHost {
+    @Override
+    public void onUnknownGroup(GroupId group) {
+      mismatchHandler.accept(dimensions.createMismatch("the cluster has a group " + group));
+    }
+
+    @Override
+    public long getNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      if (!coreLoop.isShuttingDown()) {
+        coreLoop.schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    }
+
+    @Override
+    public void connect(
+        MemberName name, Address address, Consumer<@Nullable GossipLink> onFinished) {
+      connector
+          .connect(Purpose.GOSSIP, name, address)
+          .whenComplete((channel, failure) ->
+              onFinished.accept(failure == null ? createLink(channel) : null));
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package io.rejoindb.topology;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.LeaderHint;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.topology.GossipMessage.Claims;
+import io.rejoindb.topology.GossipMessage.Digest;
+import io.rejoindb.topology.GossipMessage.Views;
+import io.rejoindb.topology.GossipMessage.WatermarkRequest;
+import io.rejoindb.topology.GossipMessage.Watermarks;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gossip protocol of one replica. It has no thread, clock or socket of its own, so that the
+ * server and the simulator run the same code.
+ */
+public final class GossipAgent implements OutsideWatermarks {
+  /** A host closes a link that has been silent for this long. */
+  static final int READ_TIMEOUT_SECONDS = 30;
+
+  /** Lets the first link deliver the views, which would otherwise arrive once on every link. */
+  private static final long DIAL_INTERVAL_MILLIS = 100;
+
+  /** Over twice the interval at which a running neighbor redials a process that was down. */
+  private static final Duration STARTUP_PERIOD = Duration.ofSeconds(5);
+
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+  private static final int TICKS_PER_SAVE = 5;
+  static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
+
+  private final Topology topology;
+  private final GossipHost host;
+  private final RandomGenerator random;
+  private final Supplier<OwnStatus> statusSupplier;
+  private final ViewFlood flood;
+  private final WatermarkStore watermarkStore = new WatermarkStore();
+
+  private final MemberNameStore memberNameStore;
+  private final FallbackLinks fallbackLinks;
+
+  private List<OutboundLink> outboundLinks = List.of();
+  private List<Neighbors.Position> neighbors = List.of();
+  private @Nullable ClusterLayout neighborLayout;
+  private @Nullable StoredClaimsFile claimsFile;
+  private long tickCount;
+  private boolean isStarting;
+  private boolean isClosed;
+
+  public GossipAgent(
+      Topology topology,
+      GossipHost host,
+      RandomGenerator random,
+      Supplier<OwnStatus> statusSupplier) {
+    this.topology = topology;
+    this.host = host;
+    this.random = random;
+    this.statusSupplier = statusSupplier;
+    this.flood = new ViewFlood(topology, host);
+
+    this.memberNameStore = new MemberNameStore(topology);
+    this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
+  }
+
+  /** Dials the neighbors. */
+  public void start() {
+    isStarting = true;
+    topology.getGossipContact().recordStart(host::getNanos);
+    host.schedule(STARTUP_PERIOD, () -> isStarting = false);
+    updateNeighbors();
+    host.schedule(TICK_INTERVAL, this::runTick);
+  }
+
+  private void updateNeighbors() {
+    if (isClosed || topology.getLayout().equals(neighborLayout)) {
+      return;
+    }
+    neighborLayout = topology.getLayout();
+    List<Neighbors.Position> chosen =
+        Neighbors.chooseForMember(
+            neighborLayout, topology.getOwnGroup(), topology.getSelf().name());
+    if (chosen.equals(neighbors)) {
+      return;
+    }
+    neighbors = chosen;
+    outboundLinks.forEach(OutboundLink::close);
+    outboundLinks =
+        chosen.stream()
+            .map(neighbor -> new OutboundLink(topology, host, neighbor, this::openLink))
+            .toList();
+    for (int index = 0; index < outboundLinks.size(); index++) {
+      host.schedule(
+          Duration.ofMillis(DIAL_INTERVAL_MILLIS * index), outboundLinks.get(index)::connect);
+    }
+  }
+
+  /** Takes a connection that another agent has opened. */
+  public void acceptLink(GossipLink link) {
+    link.setReceiver(this::onMessage);
+  }
+
+  /** Takes the core's hint. It may be called in the middle of the core's pass. */
+  public void onLeaderChanged(@Nullable LeaderHint leader) {
+    topology.setOwnLeader(leader);
+    host.schedule(Duration.ZERO, this::publishStatus);
+  }
+
+  /** Takes the ownership that this replica has applied. Any thread may call it. */
+  public void onOwnershipChanged(SlotOwnership ownership) {
+    topology.setOwnership(ownership);
+    host.schedule(Duration.ZERO, this::publishStatus);
+  }
+
+  @Override
+  public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
+    new WatermarkFetch(topology, host, () -> isStarting, onFetched).start(timeout);
+  }
+
+  /** Reports the last commit position, and closes all links. */
+  public void close() {
+    publishStatus();
+    isClosed = true;
+    topology.getGossipContact().recordStop();
+    outboundLinks.forEach(OutboundLink::close);
+    fallbackLinks.closeLinks();
+    flood.closeLinks();
+  }
+
+  WatermarkStore getWatermarkStore() {
+    return watermarkStore;
+  }
+
+  MemberNameStore getMemberNameStore() {
+    return memberNameStore;
+  }
+
+  void mergeStoredClaims(List<StoredClaims> entries) {
+    entries.forEach(flood::mergeStoredClaims);
+  }
+
+  void attachClaimsFile(StoredClaimsFile file) {
+    claimsFile = file;
+  }
+
+  CompletableFuture<?> saveStoredClaims() {
+    return claimsFile == null
+        ? CompletableFuture.allOf()
+        : claimsFile.saveEntries(topology.listStoredClaims());
+  }
+
+  private void saveStoredClaimsIfIdle() {
+    if (claimsFile != null && !claimsFile.isSaving()) {
+      saveStoredClaims();
+    }
+  }
+
+  private void openLink(GossipLink link) {
+    acceptLink(link);
+    flood.addLink(link);
+  }
+
+  private void onMessage(GossipLink link, GossipMessage message) {
+    if (isClosed) {
+      link.close();
+      return;
+    }
+    topology.getGossipContact().recordMessage();
+    switch (message) {
+      case Digest digest -> flood.receiveDigest(link, digest);
+      case Views(var views) -> flood.receiveViews(link, views);
+      case Claims(var entry) -> flood.mergeStoredClaims(entry);
+      case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
+      case WatermarkRequest(var group) ->
+          link.send(new Watermarks(watermarkStore.getForGroup(group)));
+    }
+    if (message instanceof Views || message instanceof Claims) {
+      saveStoredClaimsIfIdle();
+    }
+  }
+
+  private void runTick() {
+    if (isClosed) {
+      return;
+    }
+    host.schedule(TICK_INTERVAL, this::runTick);
+    outboundLinks.forEach(OutboundLink::checkSeatHolder);
+    publishStatus();
+    if (outboundLinks.stream().anyMatch(OutboundLink::isConnected)) {
+      fallbackLinks.closeLinks();
+    } else {
+      fallbackLinks.openLinks();
+    }
+    updateNeighbors();
+    topology
+        .getFormerLeaders()
+        .probeLeaders(
+            host,
+            name ->
+                topology.findAddress(name).filter(_ -> !name.equals(topology.getSelf().name())));
+    memberNameStore.saveChanges();
+    saveStoredClaimsIfIdle();
+    topology.getGossipContact().recordTick(host.getNanos());
+    tickCount++;
+    if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
+      watermarkStore.saveChanges();
+    }
+    if (tickCount % TICKS_PER_HEARTBEAT == 0) {
+      flood.sendHeartbeats();
+    }
+  }
+
+  private void publishStatus() {
+    OwnStatus status = isClosed ? OwnStatus.NONE : statusSupplier.get();
+    Watermark watermark = status.watermark();
+    if (watermark != null && topology.getLayout().groupCount() > 1) {
+      GroupWatermark entry = new GroupWatermark(topology.getOwnGroup(), watermark);
+      outboundLinks.forEach(link -> link.reportWatermark(entry));
+    }
+    if (!status.servedSeats().isEmpty()) {
+      publishView(status);
+    }
+  }
+
+  /** Publishes this leader's view unless it is the one in circulation, whatever that one's term. */
+  private void publishView(OwnStatus status) {
+    List<MemberAddress> members =
+        status.servedSeats().stream()
+            .filter(seat -> !seat.isWitness())
+            .flatMap(this::findMemberAddress)
+            .toList();
+    GroupView known = topology.findView(topology.getOwnGroup());
+    List<SlotClaim> claims = topology.listClaimsToPublish();
+    // After a rollback, only a version above that of the stored claims replaces them.
+    long highestVersion = topology.getHighestVersion(topology.getOwnGroup());
+    if (known == null
+        || known.version() < highestVersion
+        || !known.claims().equals(claims)
+        || !known.hasContents(status.term(), topology.getSelf(), members)) {
+      long version = GroupView.computeNextVersion(highestVersion, status.term());
+      int id = random.nextInt(1, Integer.MAX_VALUE);
+      flood.mergeView(
+          new GroupView(
+              topology.getOwnGroup(),
+              version,
+              id,
+              status.term(),
+              topology.getSelf(),
+              members,
+              claims));
+    }
+  }
+
+  private Stream<MemberAddress> findMemberAddress(Seat seat) {
+    Optional<Address> address =
+        Optional.ofNullable(seat.address())
+            .or(() -> topology.getCandidateAddresses(seat.name()).stream().findFirst());
+    return address.map(value -> new MemberAddress(seat.name(), value)).stream();
+  }
+}

@@ -1,0 +1,161 @@
+package io.rejoindb.topology;
+
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.codec.ValueCodec;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.topology.GossipMessage.Claims;
+import io.rejoindb.topology.GossipMessage.Digest;
+import io.rejoindb.topology.GossipMessage.Views;
+import io.rejoindb.topology.GossipMessage.WatermarkRequest;
+import io.rejoindb.topology.GossipMessage.Watermarks;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The wire format of gossip: a version byte, a type byte and the message's fields. Only views with
+ * claims need version 3, and no slot moves before every process is upgraded.
+ */
+public final class GossipCodec {
+  private static final int BASE_VERSION = 2;
+  private static final int CLAIMS_VERSION = 3;
+  private static final int VIEWS = 0;
+  private static final int WATERMARKS = 1;
+  private static final int WATERMARK_REQUEST = 2;
+  private static final int DIGEST = 3;
+  private static final int STORED_CLAIMS = 4;
+
+  private GossipCodec() {}
+
+  public static byte[] encode(GossipMessage message) {
+    return Encoder.encode(message, GossipCodec::writeMessage);
+  }
+
+  /**
+   * Decodes one frame.
+   *
+   * @throws MalformedDataException if the frame is invalid or has an unknown version
+   */
+  public static GossipMessage decode(ByteBuffer frame) {
+    return Decoder.decode(frame, GossipCodec::readMessage);
+  }
+
+  static void writeWatermark(Encoder out, GroupWatermark entry) {
+    ValueCodec.writeGroupId(out, entry.group());
+    ValueCodec.writeHistoryId(out, entry.watermark().historyId());
+    out.writeInt(entry.watermark().epoch());
+    ValueCodec.writePosition(out, entry.watermark().position());
+  }
+
+  static GroupWatermark readWatermark(Decoder in) {
+    return new GroupWatermark(
+        ValueCodec.readGroupId(in),
+        new Watermark(ValueCodec.readHistoryId(in), in.readInt(), ValueCodec.readPosition(in)));
+  }
+
+  static void writeStoredClaims(Encoder out, StoredClaims entry) {
+    ValueCodec.writeGroupId(out, entry.group());
+    out.writeLong(entry.version());
+    out.writeList(entry.claims(), GossipCodec::writeClaim);
+  }
+
+  static StoredClaims readStoredClaims(Decoder in) {
+    return new StoredClaims(
+        ValueCodec.readGroupId(in), in.readLong(), in.readList(GossipCodec::readClaim));
+  }
+
+  private static void writeMessage(Encoder out, GossipMessage message) {
+    boolean hasClaims =
+        message instanceof Views(var views)
+            && views.stream().anyMatch(view -> !view.claims().isEmpty());
+    out.writeByte(hasClaims ? CLAIMS_VERSION : BASE_VERSION);
+    switch (message) {
+      case Digest(var viewIds) -> {
+        out.writeByte(DIGEST);
+        out.writeList(Arrays.stream(viewIds).boxed().toList(), Encoder::writeInt);
+      }
+      case Views(var views) -> {
+        out.writeByte(VIEWS);
+        out.writeList(views, (_, view) -> writeView(out, view, hasClaims));
+      }
+      case Claims(var entry) -> {
+        out.writeByte(STORED_CLAIMS);
+        writeStoredClaims(out, entry);
+      }
+      case Watermarks(var watermarks) -> {
+        out.writeByte(WATERMARKS);
+        out.writeList(watermarks, GossipCodec::writeWatermark);
+      }
+      case WatermarkRequest(var group) -> {
+        out.writeByte(WATERMARK_REQUEST);
+        ValueCodec.writeGroupId(out, group);
+      }
+    }
+  }
+
+  private static GossipMessage readMessage(Decoder in) {
+    int version = in.readByte();
+    if (version != BASE_VERSION && version != CLAIMS_VERSION) {
+      throw new MalformedDataException("unknown gossip format version " + version);
+    }
+    int type = in.readByte();
+    return switch (type) {
+      case DIGEST ->
+          new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
+      case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
+      case STORED_CLAIMS -> new Claims(readStoredClaims(in));
+      case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
+      case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
+      default -> throw new MalformedDataException("unknown gossip message type " + type);
+    };
+  }
+
+  private static void writeView(Encoder out, GroupView view, boolean hasClaims) {
+    ValueCodec.writeGroupId(out, view.group());
+    out.writeLong(view.version());
+    out.writeInt(view.id());
+    ValueCodec.writeTerm(out, view.term());
+    writeMember(out, view.leader());
+    out.writeList(view.members(), GossipCodec::writeMember);
+    if (hasClaims) {
+      out.writeList(view.claims(), GossipCodec::writeClaim);
+    }
+  }
+
+  private static GroupView readView(Decoder in, boolean hasClaims) {
+    return new GroupView(
+        ValueCodec.readGroupId(in),
+        in.readLong(),
+        in.readInt(),
+        ValueCodec.readTerm(in),
+        readMember(in),
+        in.readList(GossipCodec::readMember),
+        hasClaims ? in.readList(GossipCodec::readClaim) : List.of());
+  }
+
+  private static void writeClaim(Encoder out, SlotClaim claim) {
+    out.writeInt(claim.slots().first());
+    out.writeInt(claim.slots().last());
+    ValueCodec.writeGroupId(out, claim.owner());
+    out.writeLong(claim.epoch());
+  }
+
+  private static SlotClaim readClaim(Decoder in) {
+    return new SlotClaim(
+        new SlotRange(in.readInt(), in.readInt()), ValueCodec.readGroupId(in), in.readLong());
+  }
+
+  private static void writeMember(Encoder out, MemberAddress member) {
+    ValueCodec.writeName(out, member.name());
+    ValueCodec.writeAddress(out, member.address());
+  }
+
+  private static MemberAddress readMember(Decoder in) {
+    return new MemberAddress(ValueCodec.readName(in), ValueCodec.readAddress(in));
+  }
+}

@@ -1,0 +1,30 @@
+package io.rejoindb.topology;
+
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+
+/** One frame of a gossip connection. */
+public sealed interface GossipMessage {
+  /** Keeps an idle link open. */
+  GossipMessage HEARTBEAT = new Views(List.of());
+
+  /**
+   * The first message in each direction of a link.
+   *
+   * @param viewIds for each group, the id of the sender's view, or 0 if it has none
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never modified or compared; a list would box them.
+  record Digest(int[] viewIds) implements GossipMessage {}
+
+  /** Views to merge. */
+  record Views(List<GroupView> views) implements GossipMessage {}
+
+  /** The stored claims of one group, from peer protocol 3 on. */
+  record Claims(StoredClaims entry) implements GossipMessage {}
+
+  /** Watermarks to keep, or the answer to a {@link WatermarkRequest}. */
+  record Watermarks(List<GroupWatermark> watermarks) implements GossipMessage {}
+
+  /** Asks for the watermarks of {@code group}. */
+  record WatermarkRequest(GroupId group) implements GossipMessage {}
+}

@@ -1,0 +1,516 @@
+package io.rejoindb.topology;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.MemberDirectory;
+import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotMap;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LeaderHint;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's belief about who owns each slot, who leads each group and where its members listen.
+ * Any thread reads it; leaders and views are set on the core thread.
+ */
+public final class Topology {
+
+  private final MemberAddress self;
+  private final GroupId ownGroup;
+  private final MemberDirectory configuredAddresses;
+
+  private final FormerLeaders formerLeaders = new FormerLeaders();
+  private final GossipContact gossipContact = new GossipContact();
+  private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
+  private final Map<GroupId, StoredClaims> storedClaimsByGroup = new ConcurrentSkipListMap<>();
+  private final AtomicLong revision = new AtomicLong();
+  private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
+
+  private final List<Runnable> claimListeners = new CopyOnWriteArrayList<>();
+  private final AtomicInteger learnedGroupIdLimit = new AtomicInteger();
+
+  private volatile ClusterLayout layout;
+
+  /** Grows beyond the layout when gossip tells of an added group. */
+  private volatile AtomicReferenceArray<@Nullable GroupView> views;
+
+  private volatile SlotOwnership ownership;
+  private volatile List<SlotClaim> ownClaims = List.of();
+  private volatile BooleanSupplier hasCurrentOwnership = () -> true;
+
+  /** Null after a claim has changed. Written under this object's lock. */
+  private volatile @Nullable SlotMap slotMap;
+
+  private volatile @Nullable LeaderHint ownLeader;
+  private volatile @Nullable LeaderHint lastOwnLeader;
+  private volatile @Nullable LeaderHint coreLeader;
+  private Term lastCoreTerm = Term.ZERO;
+
+  /**
+   * Creates a topology that knows no leader.
+   *
+   * @param configuredAddresses the address of a member until its group's leader publishes another
+   */
+  public Topology(
+      ClusterLayout layout,
+      MemberName name,
+      Address advertisedAddress,
+      MemberDirectory configuredAddresses) {
+    this.layout = layout;
+    this.self = new MemberAddress(name, advertisedAddress);
+    this.ownGroup =
+        layout
+            .findGroup(name)
+            .orElseThrow(() -> new IllegalArgumentException(name + " is not a data member"));
+    this.configuredAddresses = configuredAddresses;
+    this.ownership = SlotOwnership.createInitial(layout.getInitialSlots(ownGroup));
+    this.views = new AtomicReferenceArray<>(layout.getGroupIdLimit());
+  }
+
+  public ClusterLayout getLayout() {
+    return layout;
+  }
+
+  /** Takes the current layout, after it or the configured addresses have changed. */
+  public void refreshConfiguration(ClusterLayout newLayout) {
+    layout = newLayout;
+    revision.incrementAndGet();
+    claimListeners.forEach(Runnable::run);
+  }
+
+  /** Returns one more than the highest group id that the layout, gossip or a command has named. */
+  public int getGroupIdLimit() {
+    return Math.max(learnedGroupIdLimit.get(), Math.max(layout.getGroupIdLimit(), views.length()));
+  }
+
+  /** Records that the group ids below {@code limit} were assigned. Any thread may call it. */
+  public void raiseGroupIdLimit(int limit) {
+    learnedGroupIdLimit.accumulateAndGet(Math.min(limit, ClusterLayout.SLOT_COUNT), Math::max);
+  }
+
+  /** Runs {@code listener} after each change of a view's claims or of the layout, on any thread. */
+  public void addClaimListener(Runnable listener) {
+    claimListeners.add(listener);
+  }
+
+  /**
+   * Returns the map of the latest views and this replica's own state. It does not accumulate
+   * claims, because a forced recovery can take one back.
+   */
+  public SlotMap getSlotMap() {
+    SlotMap current = slotMap;
+    return current != null ? current : buildSlotMap();
+  }
+
+  private synchronized SlotMap buildSlotMap() {
+    SlotMap current = slotMap;
+    if (current == null) {
+      List<SlotClaim> claims = new ArrayList<>(ownClaims);
+      getViews().forEach(view -> claims.addAll(view.claims()));
+      current = new SlotMap(layout, claims);
+      slotMap = current;
+    }
+    return current;
+  }
+
+  private synchronized void invalidateSlotMap() {
+    slotMap = null;
+    revision.incrementAndGet();
+  }
+
+  /**
+   * Returns whether {@link #getSlotMap} may lack moves of any age: the first views after a start or
+   * a pause are still due, or this replica is in contact with neither a gossip peer nor a leader.
+   */
+  public boolean isSlotMapUnconfirmed() {
+    boolean isIsolated = gossipContact.isSilent() && coreLeader == null;
+    boolean awaitsViews =
+        gossipContact.isBeforeFirstTick()
+            && layout.getGroups().stream().anyMatch(group -> findView(group) == null);
+    return (isIsolated || awaitsViews || gossipContact.isResuming()) && listGroups().size() > 1;
+  }
+
+  GossipContact getGossipContact() {
+    return gossipContact;
+  }
+
+  public List<SlotClaim> getOwnClaims() {
+    return ownClaims;
+  }
+
+  /** Sets the check of whether this leader has applied the entries of all earlier leaders. */
+  public void setCurrentOwnershipCheck(BooleanSupplier check) {
+    hasCurrentOwnership = check;
+  }
+
+  /** Includes the group's stored claims until the applied ownership is current and confirmed. */
+  synchronized List<SlotClaim> listClaimsToPublish() {
+    StoredClaims stored = storedClaimsByGroup.get(ownGroup);
+    if (stored == null || (hasCurrentOwnership.getAsBoolean() && !ownership.needsConfirmation())) {
+      return ownClaims;
+    }
+    return Stream.concat(ownClaims.stream(), stored.claims().stream()).distinct().toList();
+  }
+
+  /** Takes the ownership that this replica has applied. Any thread may call it. */
+  public synchronized void setOwnership(SlotOwnership applied) {
+    ownership = applied;
+    List<SlotClaim> claims =
+        applied.assignments().stream()
+            .filter(assignment -> assignment.epoch() > 0 && !applied.needsConfirmation())
+            .map(assignment ->
+                new SlotClaim(
+                    assignment.slots(),
+                    Objects.requireNonNullElse(assignment.recipient(), ownGroup),
+                    assignment.epoch()))
+            .toList();
+    if (!claims.equals(ownClaims)) {
+      ownClaims = claims;
+      invalidateSlotMap();
+    }
+  }
+
+  /** Returns whether a request for {@code slot} is for this group's leader to decide. */
+  public boolean acceptsSlot(int slot) {
+    return ownership.acceptsSlot(slot) || getSlotMap().getOwner(slot).equals(ownGroup);
+  }
+
+  public boolean hasOwnedSlot(int slot) {
+    return ownership.findAssignment(slot) != null;
+  }
+
+  public List<GroupId> listGroups() {
+    return getGroups(getSlotMap());
+  }
+
+  /**
+   * Returns the groups that the layout or gossip names, in order. An owner of slots is listed even
+   * if the layout has removed it: a client would otherwise omit its keys from a scan.
+   */
+  public List<GroupId> getGroups(SlotMap owners) {
+    BitSet ids = new BitSet();
+    ids.set(0, layout.getGroupIdLimit());
+    getViews().forEach(view -> ids.set(view.group().value()));
+    layout.changes().removedGroups().forEach(group -> ids.clear(group.value()));
+    owners.getOwners().forEach(group -> ids.set(group.value()));
+    ids.set(ownGroup.value());
+    return ids.stream().mapToObj(GroupId::new).toList();
+  }
+
+  public MemberAddress getSelf() {
+    return self;
+  }
+
+  public GroupId getOwnGroup() {
+    return ownGroup;
+  }
+
+  /** Returns whether a view that a leader of this process's group published has arrived. */
+  public boolean hasOwnGroupView() {
+    return findView(getOwnGroup()) != null;
+  }
+
+  /**
+   * Returns a number that grows whenever {@link #getMembers} or {@link #getSlotMap} may give
+   * another result.
+   */
+  public long getRevision() {
+    return revision.get();
+  }
+
+  /** Returns the serving leader of this replica's group, or null during an election or transfer. */
+  public @Nullable LeaderHint findOwnLeader() {
+    return ownLeader;
+  }
+
+  /** Records what the core knows about its group's serving leader. */
+  public void setOwnLeader(@Nullable LeaderHint leader) {
+    coreLeader = leader;
+    if (leader != null) {
+      lastCoreTerm = leader.term();
+    }
+    updateOwnLeader();
+  }
+
+  /** Runs {@code listener} on the core thread after each change of {@link #findOwnLeader}. */
+  public void addOwnLeaderListener(Runnable listener) {
+    ownLeaderListeners.add(listener);
+  }
+
+  /**
+   * Returns the members of {@code group} whose address is known, the last known leader first. The
+   * list is empty only if no address is known.
+   */
+  public List<MemberAddress> getMembers(GroupId group) {
+    GroupView view = findView(group);
+    MemberAddress leader = findLastLeader(group, view);
+    List<MemberAddress> members = new ArrayList<>();
+    if (leader != null) {
+      members.add(leader);
+    }
+    for (MemberAddress member : view != null ? view.members() : getConfiguredMembers(group)) {
+      if (leader == null || !member.name().equals(leader.name())) {
+        members.add(member.name().equals(self.name()) ? self : member);
+      }
+    }
+    if (group.equals(ownGroup) && members.stream().noneMatch(m -> m.name().equals(self.name()))) {
+      members.add(self);
+    }
+    return members;
+  }
+
+  /** Returns the names that {@code replace-member} is known to have added to any group. */
+  public List<MemberName> listAddedMembers() {
+    return layout.getGroups().stream().flatMap(this::streamAddedMembers).toList();
+  }
+
+  /** A view has its members in the order of their seats, so it also shows a reused initial name. */
+  private Stream<MemberName> streamAddedMembers(GroupId group) {
+    GroupView view = findView(group);
+    if (view == null) {
+      return configuredAddresses.listReplacementNames(group).stream();
+    }
+    return IntStream.range(0, view.members().size())
+        .filter(
+            index -> !view.members().get(index).name().equals(layout.getMemberName(group, index)))
+        .mapToObj(index -> view.members().get(index).name());
+  }
+
+  /** Returns the term of the last known leader of {@code group}. */
+  public Term getTerm(GroupId group) {
+    GroupView view = findView(group);
+    LeaderHint hint = group.equals(ownGroup) ? lastOwnLeader : null;
+    return hint != null ? hint.term() : view != null ? view.term() : Term.ZERO;
+  }
+
+  public FormerLeaders getFormerLeaders() {
+    return formerLeaders;
+  }
+
+  /** Returns the address that the leader of its group has published for {@code name}. */
+  public Optional<Address> findAddress(MemberName name) {
+    return layout
+        .parseGroup(name)
+        .map(this::findView)
+        .flatMap(view -> view.members().stream().filter(m -> m.name().equals(name)).findFirst())
+        .map(MemberAddress::address);
+  }
+
+  /** Records the advertised address of a replica that has dialed this one. */
+  void recordInboundPeer(MemberAddress peer) {
+    inboundAddresses.put(peer.name(), peer.address());
+  }
+
+  /**
+   * Returns the distinct addresses of {@code name}: the published one, or else the one that it
+   * advertised on an inbound link, and the configured one.
+   */
+  List<Address> getCandidateAddresses(MemberName name) {
+    Optional<Address> published = findAddress(name);
+    return Stream.of(
+            published,
+            configuredAddresses.findAddress(name),
+            Optional.ofNullable(published.isEmpty() ? inboundAddresses.get(name) : null))
+        .flatMap(Optional::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns every address of every name that may hold {@code seat}. */
+  List<MemberAddress> listSeatCandidates(Neighbors.Position seat) {
+    return listSeatNames(seat).stream()
+        .flatMap(name ->
+            getCandidateAddresses(name).stream().map(address -> new MemberAddress(name, address)))
+        .toList();
+  }
+
+  /** Returns the holder of {@code seat}. Without a view, any replacement in its group may be. */
+  List<MemberName> listSeatNames(Neighbors.Position seat) {
+    GroupId group = seat.group();
+    GroupView view = findView(group);
+    if (view != null && view.members().size() == layout.groupSize()) {
+      return List.of(view.members().get(seat.seatIndex()).name());
+    }
+    List<MemberName> names = new ArrayList<>();
+    names.add(layout.getMemberName(group, seat.seatIndex()));
+    names.addAll(configuredAddresses.listReplacementNames(group));
+    inboundAddresses.keySet().stream()
+        .filter(name -> layout.parseGroup(name).equals(Optional.of(group)))
+        .filter(name -> !layout.getMembers(group).contains(name))
+        .sorted()
+        .forEach(names::add);
+    return names.stream().distinct().toList();
+  }
+
+  public @Nullable GroupView findView(GroupId group) {
+    AtomicReferenceArray<@Nullable GroupView> current = views;
+    return group.value() < current.length() ? current.get(group.value()) : null;
+  }
+
+  public List<GroupView> getViews() {
+    return IntStream.range(0, views.length())
+        .<@Nullable GroupView>mapToObj(views::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns the view's id, or else 0, for each group below {@link #getGroupIdLimit}. */
+  int[] getViewIds() {
+    int[] viewIds = new int[getGroupIdLimit()];
+    for (int index = 0; index < viewIds.length; index++) {
+      GroupView view = findView(new GroupId(index));
+      viewIds[index] = view == null ? 0 : view.id();
+    }
+    return viewIds;
+  }
+
+  /** Stores {@code view} if it is newer than the stored one, and returns whether it was. */
+  public boolean mergeView(GroupView view) {
+    GroupView current = findView(view.group());
+    if (current != null && !view.isNewerThan(current)) {
+      return false;
+    }
+    if (current != null && !current.leader().name().equals(view.leader().name())) {
+      formerLeaders.recordReplacement(current.leader().name());
+    }
+    if (view.group().value() >= views.length()) {
+      var grown = new AtomicReferenceArray<@Nullable GroupView>(view.group().value() + 1);
+      getViews().forEach(known -> grown.set(known.group().value(), known));
+      views = grown;
+    }
+    // Stored first, so that a released range is a release hint before it stops being an owner hint.
+    boolean hasStoredClaimsChanged = updateStoredClaims(view);
+    views.set(view.group().value(), view);
+    if (hasStoredClaimsChanged
+        || !view.claims().equals(current == null ? List.of() : current.claims())) {
+      invalidateSlotMap();
+      claimListeners.forEach(Runnable::run);
+    }
+    revision.incrementAndGet();
+    if (view.group().equals(ownGroup)) {
+      updateOwnLeader();
+    }
+    return true;
+  }
+
+  /** Stores the claims of {@code view} unless it is outdated, and returns whether they changed. */
+  private boolean updateStoredClaims(GroupView view) {
+    StoredClaims current = storedClaimsByGroup.get(view.group());
+    StoredClaims published = StoredClaims.ofView(view);
+    if (current == null ? published.claims().isEmpty() : view.version() < current.version()) {
+      return false;
+    }
+    storedClaimsByGroup.put(view.group(), published);
+    return current == null || !published.claims().equals(current.claims());
+  }
+
+  /** Returns whether the group of {@code entry} has no view, or one with a lower version. */
+  boolean isNewerThanView(StoredClaims entry) {
+    GroupView view = findView(entry.group());
+    return view == null || view.version() < entry.version();
+  }
+
+  /** Returns the highest version of the view and the stored claims of {@code group}, or else 0. */
+  long getHighestVersion(GroupId group) {
+    GroupView view = findView(group);
+    StoredClaims entry = storedClaimsByGroup.get(group);
+    return Math.max(view == null ? 0 : view.version(), entry == null ? 0 : entry.version());
+  }
+
+  /** Stores {@code entry} if it has its group's highest version, and returns whether it did. */
+  boolean mergeStoredClaims(StoredClaims entry) {
+    if (entry.version() <= getHighestVersion(entry.group())) {
+      return false;
+    }
+    storedClaimsByGroup.put(entry.group(), entry);
+    claimListeners.forEach(Runnable::run);
+    return true;
+  }
+
+  List<StoredClaims> listStoredClaims() {
+    return List.copyOf(storedClaimsByGroup.values());
+  }
+
+  /** Returns the ranges that each group owns by its view, and by newer stored claims. */
+  public List<SlotClaim> listOwnerHints() {
+    // The views are read last, so that a concurrent merge cannot hide a group from both passes.
+    List<SlotClaim> hints = new ArrayList<>();
+    for (StoredClaims entry : storedClaimsByGroup.values()) {
+      if (isNewerThanView(entry)) {
+        hints.addAll(entry.listOwnedClaims());
+      }
+    }
+    getViews().forEach(view -> hints.addAll(view.listOwnedClaims()));
+    return hints;
+  }
+
+  /** Returns the {@link StoredClaims#listReleaseHints} of all groups. */
+  public List<SlotClaim> listReleaseHints() {
+    return storedClaimsByGroup.values().stream()
+        .flatMap(entry -> entry.listReleaseHints().stream())
+        .toList();
+  }
+
+  private void updateOwnLeader() {
+    LeaderHint leader = coreLeader != null ? coreLeader : findPublishedLeader();
+    if (Objects.equals(leader, ownLeader)) {
+      return;
+    }
+    if (leader != null) {
+      lastOwnLeader = leader;
+      revision.incrementAndGet();
+    }
+    // Set last: a client that is redirected must find the new leader in the slot map.
+    ownLeader = leader;
+    ownLeaderListeners.forEach(Runnable::run);
+  }
+
+  /** Lets a refused or partitioned replica redirect to a leader that its core has not heard of. */
+  private @Nullable LeaderHint findPublishedLeader() {
+    GroupView view = findView(ownGroup);
+    return view != null
+            && view.term().isAfter(lastCoreTerm)
+            && !view.leader().name().equals(self.name())
+        ? new LeaderHint(view.leader().name(), view.leader().address(), view.term())
+        : null;
+  }
+
+  private @Nullable MemberAddress findLastLeader(GroupId group, @Nullable GroupView view) {
+    LeaderHint hint = group.equals(ownGroup) ? lastOwnLeader : null;
+    if (hint != null) {
+      return new MemberAddress(hint.name(), hint.address());
+    }
+    return view != null ? view.leader() : null;
+  }
+
+  private List<MemberAddress> getConfiguredMembers(GroupId group) {
+    return Stream.concat(
+            layout.getMembers(group).stream(),
+            configuredAddresses.listReplacementNames(group).stream())
+        .flatMap(name ->
+            configuredAddresses
+                .findAddress(name)
+                .map(address -> new MemberAddress(name, address))
+                .stream())
+        .toList();
+  }
+}

@@ -1,0 +1,40 @@
+package io.rejoindb.transport;
+
+/** What a connection carries. The ordinal is part of the wire format. */
+public enum Purpose {
+  /** The messages of every core that the two processes host. */
+  CONSENSUS(256 << 20),
+  /** One transfer of a checkpoint and log. A frame may hold the largest log entry. */
+  IMAGE(256 << 20),
+  /** Leader hints, addresses and outside watermarks. */
+  GOSSIP(4 << 20),
+  /** A sample of a leader's requests for its standby, as RESP without frames. Since version 2. */
+  MIRROR(0),
+  /** The requests that a former leader forwards, and their replies. Since version 2. */
+  FORWARDING(256 << 10),
+  /**
+   * The requests of one group's leader to another's in a slot move, and their replies. Since
+   * version 2.
+   */
+  MOVE(256 << 20),
+  /** An archiver's requests for committed entries, and their replies. Since version 2. */
+  LOG(256 << 20),
+  /** Nothing: it shows the acceptor that its advertised address leads to it. Since version 3. */
+  ADDRESS_CHECK(0);
+
+  private final int maxFrameLength;
+
+  Purpose(int maxFrameLength) {
+    this.maxFrameLength = maxFrameLength;
+  }
+
+  /** Returns whether {@code backup} or {@code archive}, which have no certificate, dial for it. */
+  boolean isUsedByTools() {
+    return this == IMAGE || this == LOG;
+  }
+
+  /** Returns the length above which a received frame closes the connection. */
+  public int getMaxFrameLength() {
+    return maxFrameLength;
+  }
+}

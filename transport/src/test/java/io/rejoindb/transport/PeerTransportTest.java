@@ -1,0 +1,242 @@
+package io.rejoindb.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.rejoindb.config.ClusterDimensions;
+import io.rejoindb.config.Ports;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.transport.TestProcess.Options;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PeerTransportTest {
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final BlockingQueue<Channel> acceptedChannels = new LinkedBlockingQueue<>();
+  private final BlockingQueue<byte[]> receivedFrames = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void givesALaterConnectionALowerId() throws Exception {
+    try (TestProcess dialer = TestProcess.start(TestProcess.Options.createDefault("dialer"));
+        TestProcess target = TestProcess.start(TestProcess.Options.createDefault("target"))) {
+      List<UUID> ids = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        Thread.sleep(index == 10 ? 1100 : 0);
+        ids.add(
+            PeerTransport.getConnectionId(connect(dialer, "target", target.getInfo().address())));
+      }
+
+      assertThat(Collections.max(ids.subList(10, 20)))
+          .isLessThan(Collections.min(ids.subList(0, 10)));
+    }
+  }
+
+  @Test
+  void authenticatesBothEndsAndCarriesWholeFrames() throws Exception {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    TestProcess initiator = startProcess(Options.createDefault("b"));
+    byte[] largeFrame = new byte[3 << 20];
+    new Random(1).nextBytes(largeFrame);
+
+    Channel channel = connect(initiator, "a", acceptor.getInfo().address());
+    channel.write(Unpooled.wrappedBuffer(largeFrame));
+    channel.writeAndFlush(Unpooled.copiedBuffer("next", UTF_8));
+
+    assertThat(PeerConnector.getRemote(channel)).isEqualTo(acceptor.getInfo());
+    Channel accepted = acceptedChannels.take();
+    assertThat(PeerConnector.getRemote(accepted)).isEqualTo(initiator.getInfo());
+    assertThat(PeerTransport.getConnectionId(accepted))
+        .isEqualTo(PeerTransport.getConnectionId(channel));
+    assertThat(receivedFrames.take()).isEqualTo(largeFrame);
+    assertThat(receivedFrames.take()).asString(UTF_8).isEqualTo("next");
+  }
+
+  @Test
+  void resolvesHostNames() throws Exception {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    Address named = new Address("localhost", acceptor.getInfo().address().port());
+
+    Channel channel = connect(startProcess(Options.createDefault("b")), "a", named);
+
+    assertThat(PeerConnector.getRemote(channel)).isEqualTo(acceptor.getInfo());
+  }
+
+  @Test
+  void rejectsAnotherSecret() {
+    assertRejected(createOptions(TestProcess.CLUSTER, "other"), "a", Rejection.INVALID_PROOF);
+  }
+
+  @Test
+  void rejectsAnotherClusterWithTheSameNamesAndSecret() {
+    Options options = createOptions(new ClusterId(UUID.randomUUID()), TestProcess.SECRET);
+    assertRejected(options, "a", Rejection.OTHER_CLUSTER);
+  }
+
+  @Test
+  void rejectsAnotherLayout() {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    try (TestProcess initiator =
+        new TestProcess(
+            Options.createDefault("b"),
+            TestAddresses.assignAddress(),
+            new ClusterDimensions(3, 5, 1))) {
+      assertThatThrownBy(() -> connect(initiator, "a", acceptor.getInfo().address()))
+          .hasMessageContaining(Rejection.OTHER_LAYOUT.getDescription());
+    }
+  }
+
+  @Test
+  void rejectsARecycledAddress() {
+    assertRejected(Options.createDefault("b"), "previous-owner", Rejection.OTHER_MEMBER);
+  }
+
+  @Test
+  void connectsTwinsButNotAProcessToItself() throws Exception {
+    TestProcess first = startProcess(Options.createDefault("a"));
+    TestProcess twin = startProcess(Options.createDefault("a"));
+
+    assertThat(connect(twin, "a", first.getInfo().address()).isActive()).isTrue();
+    assertThatThrownBy(() -> connect(first, "a", first.getInfo().address()))
+        .hasMessageContaining(Rejection.SAME_PROCESS.getDescription());
+  }
+
+  @Test
+  void reportsAClosedPort() {
+    TestProcess stopped = startProcess(Options.createDefault("a"));
+    TestProcess initiator = startProcess(Options.createDefault("b"));
+    stopped.close();
+
+    assertThatThrownBy(() -> connect(initiator, "a", stopped.getInfo().address()))
+        .hasCauseInstanceOf(ConnectException.class);
+  }
+
+  @Test
+  void rejectsAnUnknownProtocolVersion() throws IOException {
+    Socket socket = openSocket(startProcess(Options.createDefault("a")));
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(6);
+    output.writeBytes("RJDB");
+    output.writeShort(Hello.MIN_PROTOCOL_VERSION + 1);
+
+    assertThat(socket.getInputStream().readAllBytes())
+        .containsExactly(0, 0, 0, 1, Rejection.UNSUPPORTED_VERSION.ordinal());
+  }
+
+  @Test
+  void closesASilentConnectionAfterTheHandshakeTimeout() throws IOException {
+    Options options =
+        new Options(
+            "a",
+            TestProcess.CLUSTER,
+            TestProcess.SECRET,
+            TransportSecurity.PLAINTEXT,
+            Duration.ofMillis(50));
+
+    assertThat(openSocket(startProcess(options)).getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void closesAnUnauthenticatedConnectionThatAnnouncesALargeFrame() throws IOException {
+    Socket socket = openSocket(startProcess(Options.createDefault("a")));
+
+    new DataOutputStream(socket.getOutputStream())
+        .writeInt(FrameDecoder.MAX_HANDSHAKE_FRAME_LENGTH + 1);
+
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void acceptsAPeerWhileSilentConnectionsAreAtTheirLimit() throws Exception {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    Socket oldest = openSocket(acceptor);
+    for (int count = 1; count < PeerTransport.MAX_UNAUTHENTICATED_CONNECTION_COUNT; count++) {
+      openSocket(acceptor);
+    }
+
+    Channel channel =
+        connect(startProcess(Options.createDefault("b")), "a", acceptor.getInfo().address());
+
+    assertThat(channel.isActive()).isTrue();
+    assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+  }
+
+  private static Options createOptions(ClusterId cluster, String secret) {
+    return new Options("b", cluster, secret, TransportSecurity.PLAINTEXT, Duration.ofMinutes(1));
+  }
+
+  private void assertRejected(Options initiator, String expectedName, Rejection expected) {
+    Address address = startProcess(Options.createDefault("a")).getInfo().address();
+    assertThatThrownBy(() -> connect(startProcess(initiator), expectedName, address))
+        .cause()
+        .isInstanceOfSatisfying(
+            HandshakeException.class,
+            rejected -> assertThat(rejected.getRejection()).isEqualTo(expected));
+    assertThat(acceptedChannels).isEmpty();
+  }
+
+  private TestProcess startProcess(Options options) {
+    TestProcess process = TestProcess.start(options);
+    resources.add(process);
+    process.getTransport().accept(Purpose.GOSSIP, this::collectFrames);
+    return process;
+  }
+
+  private void collectFrames(Channel channel) {
+    acceptedChannels.add(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new SimpleChannelInboundHandler<ByteBuf>() {
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+                receivedFrames.add(ByteBufUtil.getBytes(frame));
+              }
+            });
+  }
+
+  private Socket openSocket(TestProcess process) throws IOException {
+    Address address = process.getInfo().address();
+    Socket socket = new Socket(address.host(), Ports.getPeerPort(address));
+    socket.setSoTimeout(30_000);
+    resources.add(socket);
+    return socket;
+  }
+
+  static Channel connect(TestProcess initiator, String name, Address address) throws Exception {
+    return initiator
+        .getTransport()
+        .connect(Purpose.GOSSIP, new MemberName(name), address)
+        .get(30, SECONDS);
+  }
+}
