@@ -59,8 +59,8 @@ public final class GroupUpdater {
   }
 
   /**
-   * Until another group has the latest format, {@code newGroups} get the earliest that can receive
-   * slots, so that a downgrade remains possible.
+   * Until another group has the latest format, {@code newGroups} get that of the previous release,
+   * so that a downgrade remains possible.
    */
   private static GroupFormat selectInitialFormat(AdminClient client, List<GroupId> newGroups) {
     ClusterLayout layout = client.getConfig().getLayout();
@@ -75,7 +75,7 @@ public final class GroupUpdater {
             .flatMap(view -> view.getResponders().stream())
             .flatMap(responder -> responder.observation().findConfiguration().stream())
             .anyMatch(configuration -> GroupFormat.LATEST.equals(configuration.activeFormat()));
-    return isFinalized ? GroupFormat.LATEST : GroupFormat.SLOT_TAGS;
+    return isFinalized ? GroupFormat.LATEST : GroupFormat.ENTRY_MARKS;
   }
 
   /**

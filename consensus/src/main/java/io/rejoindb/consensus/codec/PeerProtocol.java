@@ -8,9 +8,12 @@ public enum PeerProtocol {
   /** Release 0.1.0. */
   V1,
   V2,
-  V3;
+  /** Release 0.2.0. */
+  V3,
+  /** Release 0.3.0. */
+  V4;
 
-  public static final PeerProtocol LATEST = V3;
+  public static final PeerProtocol LATEST = V4;
 
   private static final PeerProtocol[] VERSIONS = values();
 

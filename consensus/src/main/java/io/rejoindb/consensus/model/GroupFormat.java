@@ -21,8 +21,11 @@ public record GroupFormat(int number) {
   /** Each data entry has a mark that tells its timeline from one that a rollback has lost. */
   public static final GroupFormat ENTRY_MARKS = new GroupFormat(5);
 
+  /** The entries and rows that release 0.3.0 adds. docs/upgrade.md lists them. */
+  public static final GroupFormat V6 = new GroupFormat(6);
+
   /** The highest format that this build supports. It supports all lower ones too. */
-  public static final GroupFormat LATEST = ENTRY_MARKS;
+  public static final GroupFormat LATEST = V6;
 
   /** Returns whether this build supports the format with {@code number}. */
   public static boolean isSupported(int number) {
