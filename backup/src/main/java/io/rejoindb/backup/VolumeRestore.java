@@ -134,9 +134,9 @@ final class VolumeRestore {
                 null,
                 LogRange.createEmpty(position),
                 () -> {});
-        ImageImport staging = volume.beginImport(image)) {
+        ImageImport staging = volume.getInstaller().beginImport(image)) {
       staging.finish();
     }
-    volume.installImage();
+    volume.getInstaller().installImage();
   }
 }

@@ -23,7 +23,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Stages an image beside the data in use, one chunk per step, so that the caller sets the pace and
- * can stop at any point. {@link Volume#installImage} then switches to it.
+ * can stop at any point. {@link ImageInstaller#installImage} then switches to it.
  *
  * <p>It throws {@link DiskFullException} before any file, the first included, if the rest of the
  * image would not fit.

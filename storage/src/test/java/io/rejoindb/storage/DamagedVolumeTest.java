@@ -60,7 +60,7 @@ class DamagedVolumeTest {
   @Test
   void anIdentityFromBeforeTheCreationOfTheDataDeletesNothing(@TempDir Path copies)
       throws IOException {
-    subject.volume.setDataAside();
+    subject.volume.getRepair().setDataAside();
     for (String name : IdentityFiles.COPY_NAMES) {
       Files.copy(directory.resolve(name), copies.resolve(name));
     }
@@ -80,7 +80,7 @@ class DamagedVolumeTest {
   void anExistingSetAsideDirectoryIsKeptBesideTheNewOne() throws IOException {
     appendEntries();
     Path earlier = Files.createDirectories(directory.resolve("set-aside-1/log"));
-    subject.volume.setDataAside();
+    subject.volume.getRepair().setDataAside();
 
     subject.reopen();
 

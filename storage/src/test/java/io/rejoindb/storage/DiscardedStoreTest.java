@@ -47,7 +47,7 @@ class DiscardedStoreTest {
     long initialBytes = sumLogBytes();
     long reclaimableBytes = getReclaimableBytes();
 
-    replica.volume.discardStore();
+    replica.volume.getInstaller().discardStore();
     replica.volume.runMaintenance();
 
     assertThat(reclaimableBytes).isGreaterThan(SMALL_LOG.maxSegmentBytes());
@@ -75,7 +75,7 @@ class DiscardedStoreTest {
     Path reservation = directory.resolve("data-1/discarded-store.new");
     long reservedBytes = reservation.toFile().length();
 
-    replica.volume.discardStore();
+    replica.volume.getInstaller().discardStore();
 
     assertThat(reservation).doesNotExist();
     assertThat(directory.resolve("data-1/discarded-store").toFile().length())
@@ -86,7 +86,7 @@ class DiscardedStoreTest {
     try (TestVolume source = new TestVolume(sourceDirectory, createOwner(0, 1))) {
       source.joinHistory();
       try (ImageSource image = source.volume.exportImage(false)) {
-        return replica.volume.abandonImport(image.getManifest()).reclaimableBytes();
+        return replica.volume.getInstaller().abandonImport(image.getManifest()).reclaimableBytes();
       }
     }
   }

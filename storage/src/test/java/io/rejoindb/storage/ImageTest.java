@@ -64,11 +64,14 @@ class ImageTest {
   @Test
   void requiredSpaceIncludesACopyOfTheUnappliedEntries() throws IOException {
     try (ImageSource image = source.volume.exportImage(true)) {
-      long initialBytes = target.volume.abandonImport(image.getManifest()).requiredBytes();
+      long initialBytes =
+          target.volume.getInstaller().abandonImport(image.getManifest()).requiredBytes();
 
       target.volume.appendEntries(createEntries(1, 3, 32, 1000));
 
-      assertThat(target.volume.abandonImport(image.getManifest()).requiredBytes() - initialBytes)
+      assertThat(
+              target.volume.getInstaller().abandonImport(image.getManifest()).requiredBytes()
+                  - initialBytes)
           .isBetween(30_000L, 40_000L);
     }
   }
@@ -78,7 +81,7 @@ class ImageTest {
   void openingOnAFullDiskDeletesTheUnusedDataDirectory(boolean isInstalled) throws IOException {
     stageImage(source.volume.exportImage(true));
     if (isInstalled) {
-      target.volume.installImage();
+      target.volume.getInstaller().installImage();
     }
 
     target.stores.isDiskFull = true;
@@ -97,7 +100,7 @@ class ImageTest {
     DurableState state = target.volume.getState();
     StagedImage staged = stageImage(source.volume.exportImage(includeLog));
     assertThat(target.readFrom(1)).isEqualTo(targetLog);
-    target.volume.installImage();
+    target.volume.getInstaller().installImage();
     target.volume.runMaintenance();
 
     assertThat(staged.historyId()).isEqualTo(HISTORY.id());
@@ -131,7 +134,7 @@ class ImageTest {
       Files.delete(segment.resolveSibling("newest-segment"));
     }
 
-    assertThatThrownBy(target.volume::installImage)
+    assertThatThrownBy(target.volume.getInstaller()::installImage)
         .isInstanceOf(CorruptDataException.class)
         .hasMessageContaining(hasEndMark ? "batches were synced up to" : "was staged");
   }
@@ -141,11 +144,14 @@ class ImageTest {
     StagedImage staged = stageImage(source.volume.exportImage(true));
     target.stores.isDiskFull = true;
 
-    target.volume.installImage(() -> {
-      assertThat(target.directory.resolve("data-1")).doesNotExist();
-      target.stores.isDiskFull = false;
-      return true;
-    });
+    target
+        .volume
+        .getInstaller()
+        .installImage(() -> {
+          assertThat(target.directory.resolve("data-1")).doesNotExist();
+          target.stores.isDiskFull = false;
+          return true;
+        });
 
     assertThat(target.volume.getLogSummary()).isEqualTo(staged.log());
   }
@@ -155,14 +161,15 @@ class ImageTest {
     stageImage(source.volume.exportImage(true));
     target.reopen();
     assertThat(target.readFrom(1)).isEqualTo(targetLog);
-    assertThatThrownBy(target.volume::installImage).isInstanceOf(IllegalStateException.class);
+    assertThatThrownBy(target.volume.getInstaller()::installImage)
+        .isInstanceOf(IllegalStateException.class);
   }
 
   @Test
   void aCopyResumesAfterBothEndsRestart() throws IOException {
     source.stores.current.requestFlush();
     try (ImageSource image = source.volume.exportImage(false);
-        ImageImport partial = target.volume.beginImport(image)) {
+        ImageImport partial = target.volume.getInstaller().beginImport(image)) {
       for (int i = 0; i < 6; i++) {
         partial.copyNext();
       }
@@ -171,7 +178,7 @@ class ImageTest {
     target.reopen();
     List<Chunk> chunks = new ArrayList<>();
     stageImage(interceptChunks(source.volume.exportImage(false), chunks::add));
-    target.volume.installImage();
+    target.volume.getInstaller().installImage();
     assertThat(chunks.stream().filter(chunk -> chunk.bytes() == null)).hasSize(6);
     assertThat(target.stores.current.entries).isEqualTo(applied);
   }
@@ -199,7 +206,7 @@ class ImageTest {
     assertThatThrownBy(
             () -> {
               try (ImageSource image = source.volume.exportImage(false);
-                  ImageImport staging = target.volume.beginImport(image)) {
+                  ImageImport staging = target.volume.getInstaller().beginImport(image)) {
                 staging.copyNext();
                 flipBit(copy, 100);
                 staging.finish();
@@ -238,7 +245,7 @@ class ImageTest {
 
   private StagedImage stageImage(ImageSource image) throws IOException {
     try (image;
-        ImageImport staging = target.volume.beginImport(image)) {
+        ImageImport staging = target.volume.getInstaller().beginImport(image)) {
       return staging.finish();
     }
   }

@@ -57,7 +57,7 @@ class RecoverySourceTest {
     subject.stores.current.requestFlush();
     damageFirstSegment();
 
-    subject.volume.verifyForRecovery(false, () -> false);
+    subject.volume.getVerifier().verifyForRecovery(false, () -> false);
 
     assertThat(subject.readFrom(1)).isEmpty();
     assertThat(subject.readFrom(ENTRIES.size())).containsExactly(ENTRIES.getLast());
@@ -75,7 +75,7 @@ class RecoverySourceTest {
     subject.stores.current.requestFlush();
     subject.stores.isCorrupt = true;
 
-    subject.volume.verifyForRecovery(false, () -> false);
+    subject.volume.getVerifier().verifyForRecovery(false, () -> false);
     subject.volume.runMaintenance();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
@@ -101,12 +101,12 @@ class RecoverySourceTest {
   void rebuildsOnlyTheStoreWithoutALeader() throws IOException {
     subject.stores.current.requestFlush();
 
-    subject.volume.setCorruptDataAside(false);
+    subject.volume.getRepair().setCorruptDataAside(false);
     subject.reopen();
 
     assertThat(subject.volume.getLogSummary().appliedIndex()).isEqualTo(LogIndex.ZERO);
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
-    assertThat(subject.volume.readCorruptLog()).isNull();
+    assertThat(subject.volume.getRepair().readCorruptLog()).isNull();
     assertThat(directory.resolve("data-1/set-aside-store")).isNotEmptyDirectory();
   }
 
@@ -131,11 +131,11 @@ class RecoverySourceTest {
       damageFirstSegment();
     }
 
-    subject.volume.setCorruptDataAside(cause.equals("leader"));
+    subject.volume.getRepair().setCorruptDataAside(cause.equals("leader"));
     subject.reopen();
 
     assertThat(subject.volume.getState().history()).isNull();
-    assertThat(subject.volume.readCorruptLog())
+    assertThat(subject.volume.getRepair().readCorruptLog())
         .extracting(CorruptLog::lastPosition)
         .isEqualTo(ENTRIES.getLast().position());
   }
@@ -145,11 +145,11 @@ class RecoverySourceTest {
     subject.disk.deleteRecursively("data-1/log");
 
     subject.reopen();
-    assertThat(subject.volume.readCorruptLog()).isNotNull();
+    assertThat(subject.volume.getRepair().readCorruptLog()).isNotNull();
 
-    subject.volume.setDataAside();
+    subject.volume.getRepair().setDataAside();
     subject.reopen();
-    assertThat(subject.volume.readCorruptLog()).isNull();
+    assertThat(subject.volume.getRepair().readCorruptLog()).isNull();
   }
 
   @Test
@@ -158,7 +158,7 @@ class RecoverySourceTest {
     subject.disk.createDirectory("set-aside-1");
     reopenWithoutStore();
 
-    subject.volume.restoreLog();
+    subject.volume.getRepair().restoreLog();
     subject.reopen();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
@@ -166,7 +166,7 @@ class RecoverySourceTest {
     assertThat(subject.volume.getState().generations())
         .hasSize(1)
         .doesNotContainAnyElementsOf(generations);
-    assertThat(subject.volume.readCorruptLog()).isNull();
+    assertThat(subject.volume.getRepair().readCorruptLog()).isNull();
     assertThat(directory.resolve("set-aside-1.2/log")).isNotEmptyDirectory();
   }
 
@@ -180,11 +180,13 @@ class RecoverySourceTest {
       damageFirstSegment("set-aside-1/log");
     }
 
-    subject.volume.restoreLog();
+    subject.volume.getRepair().restoreLog();
     subject.reopen();
 
     assertThat(subject.volume.getState().history()).isNull();
-    assertThat(subject.volume.readCorruptLog()).extracting(CorruptLog::restorableHistory).isNull();
+    assertThat(subject.volume.getRepair().readCorruptLog())
+        .extracting(CorruptLog::restorableHistory)
+        .isNull();
     assertThat(directory.resolve("data-3")).doesNotExist();
   }
 
@@ -197,7 +199,7 @@ class RecoverySourceTest {
     subject.volume.appendEntries(entries);
     List<GenerationId> generations = subject.volume.getState().generations();
 
-    subject.volume.restoreLog();
+    subject.volume.getRepair().restoreLog();
     subject.reopen();
 
     assertThat(subject.readFrom(1)).isEqualTo(entries);
@@ -229,12 +231,12 @@ class RecoverySourceTest {
     subject.stores.current.requestFlush();
     flipBit(listSegments("data-1/log").getLast(), (damagedIndex - 31) * BLOCK + 40);
     if (isRunning) {
-      subject.volume.setCorruptDataAside(false);
+      subject.volume.getRepair().setCorruptDataAside(false);
     }
     subject.reopen();
     assertThat(subject.volume.getState().history()).isNull();
 
-    subject.volume.restoreLog();
+    subject.volume.getRepair().restoreLog();
     subject.reopen();
 
     assertThat(subject.volume.getState().history() != null).isEqualTo(isRestored);
@@ -254,7 +256,7 @@ class RecoverySourceTest {
     subject.volume.appendEntries(ENTRIES.subList(0, 1));
     List<GenerationId> generations = subject.volume.getState().generations();
 
-    subject.volume.restoreLog();
+    subject.volume.getRepair().restoreLog();
     subject.reopen();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
@@ -278,7 +280,7 @@ class RecoverySourceTest {
     }
     flipBit(segment, 40);
     if (!detection.equals("at a start")) {
-      subject.volume.setCorruptDataAside(detection.equals("with a leader"));
+      subject.volume.getRepair().setCorruptDataAside(detection.equals("with a leader"));
     }
 
     reopenAndRestoreLog();
@@ -294,7 +296,7 @@ class RecoverySourceTest {
     subject.volume.appendEntries(original);
     subject.volume.appendEntries(replacement);
     damageFirstSegment();
-    subject.volume.setCorruptDataAside(false);
+    subject.volume.getRepair().setCorruptDataAside(false);
 
     reopenAndRestoreLog();
 
@@ -308,7 +310,7 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.volume.getState().history()).isNull();
-    assertThat(subject.volume.readCorruptLog()).isNotNull();
+    assertThat(subject.volume.getRepair().readCorruptLog()).isNotNull();
   }
 
   @ParameterizedTest
@@ -355,7 +357,7 @@ class RecoverySourceTest {
 
     subject.reopen();
     assertThat(subject.volume.getState().history()).isNull();
-    assertThat(subject.volume.readCorruptLog())
+    assertThat(subject.volume.getRepair().readCorruptLog())
         .extracting(CorruptLog::lastPosition)
         .isEqualTo(ENTRIES.get(expectedIndex - 1).position());
 
@@ -371,7 +373,7 @@ class RecoverySourceTest {
     Files.move(listSegments("data-1/log").getLast().getParent(), otherDirectory.resolve("log"));
 
     subject.reopen();
-    assertThat(subject.volume.readCorruptLog())
+    assertThat(subject.volume.getRepair().readCorruptLog())
         .extracting(CorruptLog::lastPosition)
         .isEqualTo(ENTRIES.getLast().position());
 
@@ -384,7 +386,7 @@ class RecoverySourceTest {
   @Test
   void restoresWhatRemainsOfALogWhoseLossARunningMemberFound() throws IOException {
     Files.delete(listSegments("data-1/log").getLast());
-    subject.volume.setCorruptDataAside(true);
+    subject.volume.getRepair().setCorruptDataAside(true);
 
     reopenAndRestoreLog();
 
@@ -395,7 +397,7 @@ class RecoverySourceTest {
   @Test
   void doesNotRestoreARemainderOverALongerLog() throws IOException {
     Files.delete(listSegments("data-1/log").getLast());
-    subject.volume.setCorruptDataAside(true);
+    subject.volume.getRepair().setCorruptDataAside(true);
     subject.reopen();
     subject.joinHistory();
     subject.volume.appendEntries(ENTRIES.subList(0, 24));
@@ -412,13 +414,16 @@ class RecoverySourceTest {
     subject.reopen();
     subject.joinHistory();
     subject.volume.appendEntries(ENTRIES.subList(0, 2));
-    subject.volume.setCorruptDataAside(true);
+    subject.volume.getRepair().setCorruptDataAside(true);
 
     reopenAndRestoreLog();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES.subList(0, 2));
     assertThat(
-            Stream.iterate(subject.volume.readCorruptLog(), Objects::nonNull, CorruptLog::previous))
+            Stream.iterate(
+                subject.volume.getRepair().readCorruptLog(),
+                Objects::nonNull,
+                CorruptLog::previous))
         .anyMatch(log -> log.dataNumber() == 1 && log.lastPosition() == null)
         .allMatch(log -> log.restorableHistory() == null);
   }
@@ -440,7 +445,7 @@ class RecoverySourceTest {
 
   @Test
   void restoresAWholeLogThatWasSetAsideWithALeader() throws IOException {
-    subject.volume.setCorruptDataAside(true);
+    subject.volume.getRepair().setCorruptDataAside(true);
 
     reopenAndRestoreLog();
 
@@ -458,7 +463,7 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.readFrom(1)).isEqualTo(isRestored ? ENTRIES : List.of());
-    assertThat(subject.volume.readCorruptLog()).isNull();
+    assertThat(subject.volume.getRepair().readCorruptLog()).isNull();
   }
 
   @Test
@@ -466,7 +471,7 @@ class RecoverySourceTest {
     reopenWithoutStore();
     subject.joinHistory();
     subject.volume.appendEntries(ENTRIES.subList(0, 1));
-    subject.volume.setCorruptDataAside(true);
+    subject.volume.getRepair().setCorruptDataAside(true);
 
     reopenAndRestoreLog();
 
@@ -518,7 +523,7 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.volume.getState().history()).isNull();
-    assertThat(subject.volume.readCorruptLog())
+    assertThat(subject.volume.getRepair().readCorruptLog())
         .extracting(CorruptLog::dataNumber, CorruptLog::lastPosition)
         .containsExactly((long) dataNumber, null);
   }
@@ -529,7 +534,7 @@ class RecoverySourceTest {
     damageFirstSegment("set-aside-1/log");
     subject.joinHistory();
     subject.volume.appendEntries(ENTRIES.subList(0, 2));
-    subject.volume.setCorruptDataAside(true);
+    subject.volume.getRepair().setCorruptDataAside(true);
 
     reopenAndRestoreLog();
     reopenAndRestoreLog();
@@ -554,7 +559,7 @@ class RecoverySourceTest {
   void compactsTheLogOnceASnapshotHasReplacedTheCorruptStore(@TempDir Path sourceDirectory)
       throws IOException {
     subject.stores.isCorrupt = true;
-    subject.volume.verifyForRecovery(false, () -> false);
+    subject.volume.getVerifier().verifyForRecovery(false, () -> false);
     subject.stores.isCorrupt = false;
     installSnapshot(sourceDirectory, ENTRIES);
 
@@ -567,10 +572,10 @@ class RecoverySourceTest {
   void keepsTheWholeLogIfALaterVerificationSkipsTheCorruptFile() throws IOException {
     subject.stores.current.requestFlush();
     subject.stores.isCorrupt = true;
-    subject.volume.verifyForRecovery(false, () -> false);
+    subject.volume.getVerifier().verifyForRecovery(false, () -> false);
     subject.stores.isCorrupt = false;
 
-    subject.volume.verifyForRecovery(false, () -> true);
+    subject.volume.getVerifier().verifyForRecovery(false, () -> true);
     subject.volume.runMaintenance();
 
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
@@ -581,14 +586,14 @@ class RecoverySourceTest {
   void compactsTheLogOnlyAfterACompleteVerificationOfTheStore(boolean isScrub, boolean isCancelled)
       throws IOException {
     subject.stores.isCorrupt = true;
-    subject.volume.verifyForRecovery(false, () -> false);
+    subject.volume.getVerifier().verifyForRecovery(false, () -> false);
     subject.stores.isCorrupt = false;
     subject.stores.current.requestFlush();
 
     if (isScrub) {
-      subject.volume.scrubFiles(() -> isCancelled, new Random(1));
+      subject.volume.getVerifier().scrubFiles(() -> isCancelled, new Random(1));
     } else {
-      subject.volume.verifyFiles(() -> isCancelled);
+      subject.volume.getVerifier().verifyFiles(() -> isCancelled);
     }
     subject.volume.runMaintenance();
 
@@ -596,7 +601,7 @@ class RecoverySourceTest {
   }
 
   private void assertReportsUnrestorableEnd(LogEntry lastEntry) throws IOException {
-    assertThat(subject.volume.readCorruptLog())
+    assertThat(subject.volume.getRepair().readCorruptLog())
         .extracting(CorruptLog::lastPosition, CorruptLog::restorableHistory)
         .containsExactly(lastEntry.position(), null);
   }
@@ -606,16 +611,16 @@ class RecoverySourceTest {
       source.joinHistory();
       source.commitEach(entries);
       try (ImageSource image = source.volume.exportImage(false);
-          ImageImport staging = subject.volume.beginImport(image)) {
+          ImageImport staging = subject.volume.getInstaller().beginImport(image)) {
         staging.finish();
       }
     }
-    subject.volume.installImage();
+    subject.volume.getInstaller().installImage();
   }
 
   private void reopenAndRestoreLog() throws IOException {
     subject.reopen();
-    subject.volume.restoreLog();
+    subject.volume.getRepair().restoreLog();
     subject.reopen();
   }
 
@@ -623,13 +628,14 @@ class RecoverySourceTest {
     subject.volume.close();
     subject.disk.deleteRecursively("data-1/store");
     subject.reopen();
-    assertThat(subject.volume.readCorruptLog())
+    assertThat(subject.volume.getRepair().readCorruptLog())
         .extracting(CorruptLog::restorableHistory)
         .isNotNull();
   }
 
   private void assertCorrupt(boolean requiresStore) {
-    assertThatThrownBy(() -> subject.volume.verifyForRecovery(requiresStore, () -> false))
+    assertThatThrownBy(
+            () -> subject.volume.getVerifier().verifyForRecovery(requiresStore, () -> false))
         .isInstanceOf(CorruptDataException.class);
   }
 

@@ -195,7 +195,7 @@ class VolumeTest {
   void settingDataAsideDeletesNothing() throws IOException {
     subject.commitEach(createEntries(1, 1, 3, 100));
     Map<Path, String> before = fingerprintTree(directory.resolve("data-1/log"));
-    subject.volume.setDataAside();
+    subject.volume.getRepair().setDataAside();
     subject.reopen();
     subject.volume.runMaintenance();
     assertEmptyWithTerm();

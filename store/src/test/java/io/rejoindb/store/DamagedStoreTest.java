@@ -106,7 +106,7 @@ class DamagedStoreTest {
         file.write(~firstByte);
       }
 
-      assertThatThrownBy(() -> volume.scrubFiles(() -> false, new Random(1)))
+      assertThatThrownBy(() -> volume.getVerifier().scrubFiles(() -> false, new Random(1)))
           .isInstanceOf(CorruptDataException.class);
     }
   }
@@ -116,12 +116,14 @@ class DamagedStoreTest {
     try (Volume volume = VolumeFormatTest.openVolume(disk)) {
       Path blobFile = findFile(".blob");
 
-      volume.scrubFiles(
-          () -> {
-            var _ = blobFile.toFile().delete();
-            return false;
-          },
-          new Random(1));
+      volume
+          .getVerifier()
+          .scrubFiles(
+              () -> {
+                var _ = blobFile.toFile().delete();
+                return false;
+              },
+              new Random(1));
 
       assertThat(blobFile).doesNotExist();
     }

@@ -56,10 +56,10 @@ class VolumeFormatTest {
         source.applyEntries(entries);
       }
       try (ImageSource image = source.exportImage(true);
-          ImageImport staging = target.beginImport(image)) {
+          ImageImport staging = target.getInstaller().beginImport(image)) {
         staging.finish();
       }
-      target.installImage();
+      target.getInstaller().installImage();
       target.saveState(target.getState());
       assertThat(readVersion(targetDisk)).isEqualTo(GroupFormat.LATEST.number());
     }

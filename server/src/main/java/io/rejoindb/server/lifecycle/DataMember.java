@@ -205,7 +205,7 @@ final class DataMember implements Member {
             opensStore);
     try {
       Gossip.validateGroupCount(disk, node.getConfig().getLayout());
-      corruptLog = volume.readCorruptLog();
+      corruptLog = volume.getRepair().readCorruptLog();
     } catch (ConfigException | IOException failure) {
       try (volume) {
         throw failure;

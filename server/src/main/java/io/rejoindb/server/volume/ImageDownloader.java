@@ -87,7 +87,7 @@ final class ImageDownloader implements AutoCloseable {
   void discardAbandonedImage() {
     if (mayHaveAbandonedImage) {
       mayHaveAbandonedImage = false;
-      executor.execute(() -> supervisor.run(volume::discardImage));
+      executor.execute(() -> supervisor.run(volume.getInstaller()::discardImage));
     }
   }
 
@@ -175,7 +175,7 @@ final class ImageDownloader implements AutoCloseable {
         return stageWithRetries();
       } catch (DiskFullException _) {
         FetchResult.NoSpace shortage =
-            volume.abandonImport(requireNonNull(lastImage).getManifest());
+            volume.getInstaller().abandonImport(requireNonNull(lastImage).getManifest());
         supervisor.setImageShortage(shortage);
         return shortage;
       } catch (ImageUnavailableException failure) {
@@ -235,7 +235,7 @@ final class ImageDownloader implements AutoCloseable {
       long attemptNanos = System.nanoTime();
       try (ExecutorService verifier = BackgroundThreads.createExecutor("image-verifier", 1);
           ImageSource image = openImage();
-          ImageImport staging = volume.beginImport(image, verifier)) {
+          ImageImport staging = volume.getInstaller().beginImport(image, verifier)) {
         supervisor.setImageShortage(null);
         long preparedNanos = System.nanoTime();
         long totalBytes = image.getManifest().sumFileBytes();

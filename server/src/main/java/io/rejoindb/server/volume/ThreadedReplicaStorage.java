@@ -93,7 +93,9 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     this.verifier = new VolumeVerifier(volume, supervisor);
     this.scrubber =
         new VolumeScrubber(
-            supervisor, isCancelled -> volume.scrubFiles(isCancelled, ThreadLocalRandom.current()));
+            supervisor,
+            isCancelled ->
+                volume.getVerifier().scrubFiles(isCancelled, ThreadLocalRandom.current()));
     this.writer =
         new MergingWorker(
             "log-writer",
@@ -209,7 +211,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   @Override
   public void markCommitted(LogIndex commitIndex) {
-    volume.markCommitted(commitIndex);
+    volume.getInstaller().markCommitted(commitIndex);
   }
 
   @Override
@@ -235,7 +237,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     applier.submit(
         new Task.Action(
             () -> {
-              volume.discardStore();
+              volume.getInstaller().discardStore();
               storeDiscardPending = false;
               supervisor.setImageShortage(null);
             },
@@ -259,7 +261,7 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
             () -> {
               installQueued = false;
               skipsReplacedApplies = false;
-              volume.installImage(supervisor::waitForSpace);
+              volume.getInstaller().installImage(supervisor::waitForSpace);
               installed.complete(null);
             },
             () -> {});
@@ -279,29 +281,33 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   /**
-   * Stops, durably gives up the volume's data and closes it; see {@link Volume#setDataAside}. It
-   * blocks, so it is not called on the core's thread.
+   * Stops, durably gives up the volume's data and closes it; see {@link
+   * io.rejoindb.storage.DataRepair#setDataAside}. It blocks, so it is not called on the core's
+   * thread.
    */
   public void setDataAsideAndClose() throws IOException {
     stopThreads();
     try (volume) {
-      volume.setDataAside();
+      volume.getRepair().setDataAside();
     }
   }
 
-  /** Like {@link #setDataAsideAndClose}, for {@link Volume#setCorruptDataAside}. */
+  /**
+   * Like {@link #setDataAsideAndClose}, for {@link
+   * io.rejoindb.storage.DataRepair#setCorruptDataAside}.
+   */
   public void setCorruptDataAsideAndClose(boolean hasLeader) throws IOException {
     stopThreads();
     try (volume) {
-      volume.setCorruptDataAside(hasLeader);
+      volume.getRepair().setCorruptDataAside(hasLeader);
     }
   }
 
-  /** Like {@link #setDataAsideAndClose}, for {@link Volume#restoreLog}. */
+  /** Like {@link #setDataAsideAndClose}, for {@link io.rejoindb.storage.DataRepair#restoreLog}. */
   public void restoreLogAndClose() throws IOException {
     stopThreads();
     try (volume) {
-      volume.restoreLog();
+      volume.getRepair().restoreLog();
     }
   }
 

@@ -37,16 +37,21 @@ public final class VolumeVerifier {
           supervisor.isStopped()
               ? CompletableFuture.completedFuture(false)
               : CompletableFuture.supplyAsync(
-                  () -> readFiles(() -> volume.verifyFiles(supervisor::isStopped)), executor);
+                  () -> readFiles(() -> volume.getVerifier().verifyFiles(supervisor::isStopped)),
+                  executor);
     }
     return latestResult;
   }
 
-  /** Starts {@link Volume#verifyForRecovery}. {@code onFinished} runs on the core's thread. */
+  /**
+   * Starts {@link io.rejoindb.storage.FileVerifier#verifyForRecovery}. {@code onFinished} runs on
+   * the core's thread.
+   */
   void startVerification(boolean requiresStore, Consumer<Boolean> onFinished) {
     executor.execute(() -> {
       boolean isComplete =
-          readFiles(() -> volume.verifyForRecovery(requiresStore, supervisor::isStopped));
+          readFiles(
+              () -> volume.getVerifier().verifyForRecovery(requiresStore, supervisor::isStopped));
       supervisor.deliver(() -> onFinished.accept(isComplete));
     });
   }

@@ -147,7 +147,7 @@ class SpaceShortageTest {
   void storeIsDiscardedWithoutAllocatingSpace() {
     replica.disk.full = true;
 
-    assertThatCode(replica.volume::discardStore).doesNotThrowAnyException();
+    assertThatCode(replica.volume.getInstaller()::discardStore).doesNotThrowAnyException();
   }
 
   /** Stages an image that has applied entry 1 of term 2. */

@@ -43,7 +43,7 @@ final class ImageTransfer {
   void start(Peer peer, boolean includeLog) {
     submitStep(() -> {
       source = RemoteImage.export(cluster, receiver, peer, includeLog);
-      staging = volume.beginImport(source);
+      staging = volume.getInstaller().beginImport(source);
       long delay = receiver.getProcess().getImageDelay();
       if (delay > 0) {
         receiver.getProcess().schedule(delay, () -> submitStep(this::copyNext));
@@ -80,7 +80,8 @@ final class ImageTransfer {
           step.run();
         }
       } catch (DiskFullException full) {
-        reportFailure(full, volume.abandonImport(requireNonNull(source).getManifest()));
+        reportFailure(
+            full, volume.getInstaller().abandonImport(requireNonNull(source).getManifest()));
       } catch (ImageUnavailableException failure) {
         reportFailure(failure, new FetchResult.Failed());
       }

@@ -233,7 +233,7 @@ public final class SimulatedStorage implements ReplicaStorage {
 
   private boolean tryVerifyFiles(boolean requiresStore) throws IOException {
     try {
-      getVolume().verifyForRecovery(requiresStore, () -> false);
+      getVolume().getVerifier().verifyForRecovery(requiresStore, () -> false);
       return true;
     } catch (DiskFullException | ImageUnavailableException _) {
       return false;
@@ -242,7 +242,7 @@ public final class SimulatedStorage implements ReplicaStorage {
 
   @Override
   public void markCommitted(LogIndex commitIndex) {
-    getVolume().markCommitted(commitIndex);
+    getVolume().getInstaller().markCommitted(commitIndex);
   }
 
   @Override
@@ -263,14 +263,14 @@ public final class SimulatedStorage implements ReplicaStorage {
   public void discardImage() {
     cancelTransfer();
     if (access instanceof VolumeAccess.Data data) {
-      background.submit(data.volume()::discardImage);
+      background.submit(data.volume().getInstaller()::discardImage);
     }
   }
 
   @Override
   public void discardStore(Runnable onDiscarded) {
     applies.submit(() -> {
-      getVolume().discardStore();
+      getVolume().getInstaller().discardStore();
       core.deliver(_ -> onDiscarded.run());
     });
   }
@@ -284,7 +284,7 @@ public final class SimulatedStorage implements ReplicaStorage {
         return;
       }
       installing = true;
-      getVolume().installImage();
+      getVolume().getInstaller().installImage();
       installing = false;
       LogSummary log = getVolume().getLogSummary();
       durableIndex = log.lastIndex();

@@ -78,7 +78,7 @@ sealed interface VolumeAccess {
 
     @Override
     public void setDataAside() throws IOException {
-      volume.setDataAside();
+      volume.getRepair().setDataAside();
     }
   }
 

@@ -94,11 +94,12 @@ class VolumeCrashTest {
           device.runWithFaults(disk, volume::runMaintenance);
         } else if (operation < 39) {
           if (random.nextBoolean()) {
-            change(disk, acknowledged, volume::discardStore);
+            change(disk, acknowledged, volume.getInstaller()::discardStore);
           }
           installImage(disk, volume);
         } else if (random.drawChance(0.2)) {
-          change(disk, new Contents(acknowledged.term, List.of()), volume::setDataAside);
+          change(
+              disk, new Contents(acknowledged.term, List.of()), volume.getRepair()::setDataAside);
           return;
         }
       }
@@ -124,10 +125,10 @@ class VolumeCrashTest {
       source.appendEntries(log);
       source.applyEntries(log.subList(0, sourceAppliedCount));
       try (ImageSource image = source.exportImage(true);
-          ImageImport staging = volume.beginImport(image)) {
+          ImageImport staging = volume.getInstaller().beginImport(image)) {
         staging.finish();
       }
-      change(disk, new Contents(acknowledged.term, log), volume::installImage);
+      change(disk, new Contents(acknowledged.term, log), volume.getInstaller()::installImage);
       appliedCount = sourceAppliedCount;
     }
 

@@ -140,14 +140,17 @@ enum Mutation {
   LOG_CLEARED_BEFORE_INSTALL(
       Scenario.CRASH_DURING_SNAPSHOT_FETCH,
       new Patch(
-          "Volume",
+          "ImageInstaller",
           "beginImport(ImageSource source) throws IOException {",
           """
           beginImport(ImageSource source) throws IOException {
             String empty = root.getStagingDirectory();
             disk.deleteRecursively(empty);
             disk.createDirectory(empty);
-            new ReplicaDataFormat(true).create(empty);
+            DataDirectory directory = new DataDirectory(disk, empty);
+            disk.createDirectory(directory.getStorePath());
+            io.rejoindb.storage.log.Log.create(disk, directory.getLogPath(), options.log(),
+                shared.drawSaltSeed(), io.rejoindb.consensus.model.LogPosition.ZERO).close();
             disk.syncDirectory(empty);
             disk.syncDirectory(Disk.ROOT);
             root.switchToStagedData();
@@ -155,7 +158,9 @@ enum Mutation {
   LOG_DISCARDED_WITH_STORE(
       Scenario.ROLL_BACK_TWO_BESIDE_DISCARDED_STORE,
       new Patch(
-          "Volume", "previous.store().close();", "previous.store().close(); root.setDataAside();")),
+          "ImageInstaller",
+          "previous.store().close();",
+          "previous.store().close(); root.setDataAside();")),
   ACKNOWLEDGEMENT_COUNTS_BY_NAME(
       Scenario.ACKNOWLEDGE_THROUGH_CLONE,
       new Patch(
