@@ -1,9 +1,9 @@
 package io.rejoindb.frontend;
 
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.commands.spec.ArgumentPositions;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.resp.Reply;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +33,11 @@ final class CommandCatalog {
 
   private static Reply executeGetKeys(LocalArguments words) {
     byte[][] arguments = Arrays.copyOfRange(words.values(), 2, words.getCount());
-    Command command = CommandTable.find(arguments[0]);
+    CommandSpec command = CommandSpecs.find(arguments[0]);
     if (command == null || command.validate(arguments) != null) {
       return Reply.error("ERR Invalid command or arguments specified");
     }
-    List<Reply> keys = new ArrayList<>();
-    int lastIndex = command.findLastKeyIndex(arguments);
-    Command.KeyPositions positions = command.getKeyPositions();
-    for (int index = positions.first(); index <= lastIndex; index += positions.step()) {
-      keys.add(Reply.bulk(arguments[index]));
-    }
+    List<Reply> keys = command.listKeys(arguments).stream().map(Reply::bulk).toList();
     return keys.isEmpty() ? Reply.error("ERR The command has no key arguments") : Reply.array(keys);
   }
 
@@ -55,17 +50,20 @@ final class CommandCatalog {
 
     private static Map<String, Reply> createEntries() {
       Map<String, Reply> entries = new TreeMap<>();
-      Command.KeyPositions noKeys = new Command.KeyPositions(0, 0, 0);
+
       for (String name : LocalCommandTable.getContainerNames()) {
-        addEntry(entries, name, -2, "stale", noKeys);
+        addEntry(entries, name, -2, "stale", ArgumentPositions.NONE);
       }
       for (LocalCommand command : LocalCommandTable.getTopLevelCommands()) {
-        addEntry(entries, command.name(), command.arity(), "stale", noKeys);
+        addEntry(entries, command.name(), command.arity(), "stale", ArgumentPositions.NONE);
       }
-      addEntry(entries, CommandInterpreter.WATCH, -2, "fast", new Command.KeyPositions(1, -1, 1));
-      for (Command command : CommandTable.getAll()) {
+
+      for (CommandSpec command : CommandSpecs.getAll()) {
         if (command.isSupported()) {
-          String flag = command.isWrite() ? "write" : "readonly";
+          String flag =
+              command.equals(CommandSpecs.WATCH)
+                  ? "fast"
+                  : command.isWrite() ? "write" : "readonly";
           addEntry(entries, command.getName(), command.getArity(), flag, command.getKeyPositions());
         }
       }
@@ -75,11 +73,7 @@ final class CommandCatalog {
 
     /** The last four elements are categories, tips, key specifications and subcommands. */
     private static void addEntry(
-        Map<String, Reply> entries,
-        String name,
-        int arity,
-        String flag,
-        Command.KeyPositions keys) {
+        Map<String, Reply> entries, String name, int arity, String flag, ArgumentPositions keys) {
       Reply none = Reply.array();
       entries.put(
           name,

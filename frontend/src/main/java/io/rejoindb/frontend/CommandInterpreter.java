@@ -1,16 +1,15 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.request.WatchSet;
-import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.Arrays;
@@ -20,9 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one connection's commands, answers the local ones, and makes requests of the others. */
 final class CommandInterpreter {
-  static final String WATCH = "watch";
+  private static final String WATCH = CommandSpecs.WATCH.getName();
 
-  private static final int CROSS_SLOT = -2;
   private static final Reply NO_AUTH = Reply.error("NOAUTH Authentication required.");
 
   private final ClientState client;
@@ -32,7 +30,7 @@ final class CommandInterpreter {
 
   // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
   private byte[] lastName = new byte[0];
-  private @Nullable Command lastCommand;
+  private @Nullable CommandSpec lastCommand;
   private int lastCommandIndex;
 
   CommandInterpreter(
@@ -44,16 +42,19 @@ final class CommandInterpreter {
   }
 
   Exchange interpretCommand(byte[][] arguments) {
-    Command command =
-        Arrays.equals(arguments[0], lastName) ? lastCommand : CommandTable.find(arguments[0]);
+    CommandSpec command =
+        Arrays.equals(arguments[0], lastName) ? lastCommand : CommandSpecs.find(arguments[0]);
     if (command != null && command.isSupported()) {
       lastName = arguments[0];
       if (!command.equals(lastCommand)) {
         lastCommand = command;
         lastCommandIndex = CommandStatistics.getCommandIndex(command.getName());
       }
-      return interpretDataCommand(command.resolveVariant(client.role), arguments)
-          .setCommandIndex(lastCommandIndex);
+      Exchange exchange =
+          command.equals(CommandSpecs.WATCH)
+              ? interpretWatch(arguments)
+              : interpretDataCommand(command.resolveVariant(client.role), arguments);
+      return exchange.setCommandIndex(lastCommandIndex);
     }
     LocalArguments words = new LocalArguments(arguments);
     LocalCommand localCommand = LocalCommandTable.find(words);
@@ -61,12 +62,7 @@ final class CommandInterpreter {
       return interpretLocalCommand(localCommand, words)
           .setCommandIndex(CommandStatistics.getCommandIndex(localCommand.name()));
     }
-    if (command != null) {
-      return interpretDataCommand(command, arguments);
-    }
-    return words.getKeyword(0).equals(WATCH)
-        ? interpretWatch(arguments).setCommandIndex(CommandStatistics.getCommandIndex(WATCH))
-        : rejectUnknown(words);
+    return command != null ? interpretDataCommand(command, arguments) : rejectUnknown(words);
   }
 
   /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
@@ -145,7 +141,7 @@ final class CommandInterpreter {
         Request.computeSize(words.values()));
   }
 
-  private Exchange interpretDataCommand(Command command, byte[][] arguments) {
+  private Exchange interpretDataCommand(CommandSpec command, byte[][] arguments) {
     Reply error = findAccessError(command);
     error = error != null ? error : command.validate(arguments);
     if (error != null) {
@@ -157,14 +153,12 @@ final class CommandInterpreter {
       client.isQuitting = true;
       return refuseCommand(delayError);
     }
-    Command.KeyPositions keys = command.getKeyPositions();
-    int slot =
-        computeSlot(arguments, keys.first(), command.findLastKeyIndex(arguments), keys.step());
+    int slot = command.computeSlot(arguments);
     Reply groupError = client.defaultConnection.checkCommand(slot);
     if (groupError != null) {
       return rejectCommand(groupError);
     }
-    if (command.equals(FeedCommand.COMMAND)) {
+    if (command.equals(CommandSpecs.CHANGES)) {
       return interpretFeedCommand(arguments, slot);
     }
     int requiredSlot =
@@ -189,7 +183,7 @@ final class CommandInterpreter {
   /** A cursor stays with its group, also if the slot of the command's key has moved. */
   private Exchange interpretFeedCommand(byte[][] arguments, int slot) {
     if (client.transaction.isOpen()) {
-      return rejectWithinTransaction(FeedCommand.COMMAND.getName());
+      return rejectWithinTransaction(CommandSpecs.CHANGES.getName());
     }
     try {
       FeedRequest request =
@@ -224,7 +218,7 @@ final class CommandInterpreter {
     if (client.transaction.isOpen()) {
       return rejectWithinTransaction(WATCH);
     }
-    int slot = computeSlot(arguments, 1, arguments.length - 1, 1);
+    int slot = CommandSpecs.WATCH.computeSlot(arguments);
     Reply error = findRoutingError(slot, true);
     if (error != null) {
       client.transaction.markWatchRejected();
@@ -238,7 +232,7 @@ final class CommandInterpreter {
         Reply.error("ERR Command '" + name + "' not allowed inside a transaction"));
   }
 
-  private @Nullable Reply findAccessError(Command command) {
+  private @Nullable Reply findAccessError(CommandSpec command) {
     AccessRole role = client.role;
     if (role == null) {
       return NO_AUTH;
@@ -249,7 +243,7 @@ final class CommandInterpreter {
   }
 
   private @Nullable Reply findRoutingError(int slot, boolean isWrite) {
-    if (slot == CROSS_SLOT) {
+    if (slot == CommandSpec.CROSS_SLOT) {
       return Errors.CROSS_SLOT;
     }
     Reply sessionError = client.sessionCheck.findError();
@@ -279,18 +273,5 @@ final class CommandInterpreter {
       return redirection;
     }
     return client.transaction.replaceWatchedRedirection(slot, redirection);
-  }
-
-  private static int computeSlot(byte[][] arguments, int firstIndex, int lastIndex, int step) {
-    if (lastIndex < firstIndex) {
-      return Request.NO_SLOT;
-    }
-    int slot = HashSlots.computeSlot(arguments[firstIndex]);
-    for (int index = firstIndex + step; index <= lastIndex; index += step) {
-      if (HashSlots.computeSlot(arguments[index]) != slot) {
-        return CROSS_SLOT;
-      }
-    }
-    return slot;
   }
 }

@@ -1,7 +1,7 @@
 package io.rejoindb.frontend;
 
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +20,10 @@ final class CommandStatistics {
 
   private static final List<String> NAMES =
       Stream.of(
-              Stream.of("NULL", CommandInterpreter.WATCH),
-              CommandTable.getAll().stream().filter(Command::isSupported).map(Command::getName),
+              Stream.of("NULL"),
+              CommandSpecs.getAll().stream()
+                  .filter(CommandSpec::isSupported)
+                  .map(CommandSpec::getName),
               LocalCommandTable.getNames().stream())
           .flatMap(names -> names)
           .distinct()

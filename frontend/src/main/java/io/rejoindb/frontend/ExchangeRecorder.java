@@ -1,7 +1,7 @@
 package io.rejoindb.frontend;
 
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 import java.util.SplittableRandom;
@@ -86,9 +86,9 @@ final class ExchangeRecorder {
 
   private static byte @Nullable [] findFirstKey(Request request) {
     for (byte[][] arguments : request.listArguments()) {
-      Command command = CommandTable.find(arguments[0]);
-      if (command != null && command.getKeyPositions().first() > 0) {
-        return arguments[command.getKeyPositions().first()];
+      CommandSpec command = CommandSpecs.find(arguments[0]);
+      if (command != null && command.hasKeys()) {
+        return command.findFirstKey(arguments);
       }
     }
     return null;

@@ -2,7 +2,8 @@ package io.rejoindb.frontend;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.rejoindb.records.command.Command;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.topology.Topology;
@@ -19,8 +20,8 @@ final class JedisScans {
   private JedisScans() {}
 
   /** Returns the slot that the group must own to execute the command, or {@code NO_SLOT}. */
-  static int findRequiredSlot(ClientState client, Command command, byte[][] arguments) {
-    if (!command.getName().equals("scan")
+  static int findRequiredSlot(ClientState client, CommandSpec command, byte[][] arguments) {
+    if (!command.equals(CommandSpecs.SCAN)
         || !client.libraryName.startsWith("jedis")
         || client.transaction.isOpen()) {
       return Request.NO_SLOT;

@@ -1,5 +1,6 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 
@@ -21,7 +22,7 @@ final class NodeRedisRedirects {
         request.getSlot() == Request.NO_SLOT
             && isNodeRedis(client)
             && request.listCommands().stream()
-                .noneMatch(words -> new LocalArguments(words).getKeyword(0).equals("scan"));
+                .noneMatch(words -> CommandSpecs.SCAN.equals(CommandSpecs.find(words[0])));
     return needsAsk ? Errors.convertToAsk((Reply.SimpleError) redirection) : redirection;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rejoindb.resp.Doubles;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.RespEncoder;
@@ -97,6 +98,7 @@ final class RespSocket implements AutoCloseable {
       case Reply.Verbatim(String text) -> text;
       case Reply.SimpleError(String message) -> "-" + message;
       case Reply.Int(long value) -> Long.toString(value);
+      case Reply.Float64(double value) -> Doubles.formatDouble(value);
       case Reply.Bulk bulk -> bulk.toText();
       case Reply.Null _ -> "nil";
       case Reply.Array(var elements) ->

@@ -2,7 +2,7 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.store.RowFamily;
 import java.nio.ByteBuffer;
@@ -139,6 +139,6 @@ class ExecutionPathTest {
 
   private static boolean isComparable(String command) {
     byte[][] words = TestConnection.splitWords(command);
-    return !command.startsWith("HRANDFIELD") && CommandTable.find(words[0]).validate(words) == null;
+    return !command.startsWith("HRANDFIELD") && CommandSpecs.find(words[0]).validate(words) == null;
   }
 }

@@ -2,12 +2,12 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.platform.memory.MemoryUse;
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.execution.Workers;
 import io.rejoindb.records.request.ClientWatermark;
 import io.rejoindb.records.request.Request;
@@ -312,7 +312,7 @@ class ForwardingTest extends ForwardingFixture {
   @Test
   void redirectsATransactionOfTheReadOnlyUser() {
     byte[][] words = TestConnection.splitWords("RJ.TXN a DO 2 INCR a");
-    Command command = CommandTable.find(words[0]).resolveVariant(AccessRole.READ_ONLY);
+    CommandSpec command = CommandSpecs.find(words[0]).resolveVariant(AccessRole.READ_ONLY);
     int slot = HashSlots.computeSlot(words[1]);
     Client single = handOver().send(List.of(Request.of(command, words, slot)));
     Client queued =

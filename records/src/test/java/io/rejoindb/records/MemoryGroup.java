@@ -3,6 +3,9 @@ package io.rejoindb.records;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotRange;
@@ -14,9 +17,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.records.command.Command;
 import io.rejoindb.records.command.CommandTable;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LargeValue;
@@ -107,8 +108,8 @@ final class MemoryGroup {
     List<byte[][]> requests = commands.stream().map(TestConnection::splitWords).toList();
     List<LargeValue> largeValues = new ArrayList<>();
     for (byte[][] words : requests) {
-      for (byte[] value : findCommand(words).listLargeValues(words)) {
-        byte[] key = words[findCommand(words).getKeyPositions().first()];
+      for (byte[] value : CommandTable.get(findSpec(words)).listLargeValues(words)) {
+        byte[] key = findSpec(words).findFirstKey(words);
         largeValues.add(new LargeValue(HashSlots.computeSlot(key), value));
       }
     }
@@ -153,15 +154,15 @@ final class MemoryGroup {
   }
 
   static Reply executeCommand(KeyspaceWriter keyspace, byte[][] words) {
-    Reply error = findCommand(words).validate(words);
+    Reply error = findSpec(words).validate(words);
     try {
-      return error != null ? error : findCommand(words).execute(keyspace, words);
+      return error != null ? error : CommandTable.get(findSpec(words)).execute(keyspace, words);
     } catch (CommandException failure) {
       return failure.toReply();
     }
   }
 
-  private static Command findCommand(byte[][] words) {
-    return requireNonNull(CommandTable.find(words[0]));
+  private static CommandSpec findSpec(byte[][] words) {
+    return requireNonNull(CommandSpecs.find(words[0]));
   }
 }

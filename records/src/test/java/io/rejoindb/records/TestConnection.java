@@ -3,12 +3,13 @@ package io.rejoindb.records;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.execution.RecordPipeline;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.records.request.Request;
+import io.rejoindb.resp.Doubles;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayDeque;
@@ -47,7 +48,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
   }
 
   Reply execute(byte[]... words) {
-    Reply error = requireNonNull(CommandTable.find(words[0])).validate(words);
+    Reply error = requireNonNull(CommandSpecs.find(words[0])).validate(words);
     return error != null ? error : getReply(send(List.of(createRequest(words))).getFirst());
   }
 
@@ -109,7 +110,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
   }
 
   static Request createRequest(byte[]... words) {
-    Command command = requireNonNull(CommandTable.find(words[0]));
+    CommandSpec command = requireNonNull(CommandSpecs.find(words[0]));
     int keyIndex = command.getKeyPositions().first();
     return Request.of(
         command, words, keyIndex == 0 ? Request.NO_SLOT : HashSlots.computeSlot(words[keyIndex]));
@@ -132,6 +133,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
       case Reply.SimpleString simple -> simple.text();
       case Reply.SimpleError error -> error.message();
       case Reply.Int integer -> Long.toString(integer.value());
+      case Reply.Float64(double value) -> Doubles.formatDouble(value);
       case Reply.Bulk bulk -> new String(bulk.toBytes(), ISO_8859_1);
       case Reply.Null _ -> "nil";
       case Reply.Array array -> formatElements(array.elements(), "[", "]");

@@ -6,8 +6,8 @@ import static io.rejoindb.records.TestConnection.splitWords;
 import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowFamily;
 import java.io.IOException;
@@ -68,7 +68,7 @@ class ValkeyDifferentialTest extends ServingFixture {
         String name = command.split(" ", 2)[0];
         // Writes then run on the overlay, and reads on the store.
         // Staging a large value waits for the store.
-        boolean isWrite = CommandTable.find(splitWords(name)[0]).isWrite();
+        boolean isWrite = CommandSpecs.find(splitWords(name)[0]).isWrite();
         leader.setApplyHeld(index % 2 == 0 && isWrite && command.length() < CHUNK_BYTES);
         if (name.equals("DBSIZE")) {
           // Valkey counts the keys of an MSETEX with a time in the past until they are looked up.
@@ -107,9 +107,9 @@ class ValkeyDifferentialTest extends ServingFixture {
         CommandGenerator.TEMPLATES.stream()
             .map(template -> template.split(" ", 2)[0].toLowerCase(Locale.ROOT))
             .toList();
-    assertThat(CommandTable.getAll())
+    assertThat(CommandSpecs.getAll())
         .filteredOn(command -> command.isSupported() && !command.getGroup().equals("record"))
-        .map(Command::getName)
+        .map(CommandSpec::getName)
         .filteredOn(name -> !covered.contains(name))
         .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey", "memory");
   }

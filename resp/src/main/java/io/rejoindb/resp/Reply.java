@@ -37,6 +37,10 @@ public sealed interface Reply {
     return new Int(value);
   }
 
+  static Reply float64(double value) {
+    return new Float64(value);
+  }
+
   /** Returns a bulk string, or {@link #NULL} if {@code bytes} is null. */
   static Reply bulk(byte @Nullable [] bytes) {
     return bytes == null ? NULL : new Bulk(bytes, 0, bytes.length);
@@ -188,6 +192,19 @@ public sealed interface Reply {
     @Override
     public void encode(ByteBuf out, RespVersion version) {
       RespEncoder.writeHeader(out, ':', value);
+    }
+  }
+
+  /** A double, which is never NaN. A bulk string in RESP2. */
+  record Float64(double value) implements Reply {
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      String text = Doubles.formatDouble(value);
+      if (version == RespVersion.RESP3) {
+        RespEncoder.writeLine(out, ',', text);
+      } else {
+        RespEncoder.writeBulk(out, text.getBytes(UTF_8));
+      }
     }
   }
 

@@ -70,6 +70,7 @@ public final class ReplyDecoder {
       case '+' -> Reply.simpleString(reader.getLineText());
       case '-' -> Reply.error(reader.getLineText());
       case ':' -> Reply.integer(reader.parseLineNumber("integer"));
+      case ',' -> Reply.float64(parseDouble());
       case '_' -> Reply.NULL;
       case '$', '=' -> {
         payloadLength = parseLength();
@@ -78,6 +79,14 @@ public final class ReplyDecoder {
       case '*', '~', '%' -> openAggregate(type, parseLength());
       default -> throw new RespProtocolException("unknown reply type byte " + (int) type);
     };
+  }
+
+  private double parseDouble() {
+    double value = Doubles.parseDouble(reader.getLineText());
+    if (Double.isNaN(value)) {
+      throw new RespProtocolException("invalid double '" + reader.getLineText() + "'");
+    }
+    return value;
   }
 
   private int parseLength() {

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * stored data beyond that of the reply itself. One thread uses it at a time.
  */
 public final class ReplyEncoder {
-  /** The least room in which {@link #encodeSlice} makes progress. Any header fits in it. */
+  /**
+   * The least room in which {@link #encodeSlice} makes progress. Any header or number fits in it.
+   */
   public static final int MIN_SLICE_BYTES = 32;
 
   /** The aggregates that are being encoded, innermost first. */
@@ -104,7 +106,7 @@ public final class ReplyEncoder {
   private void beginReply(Reply reply, ByteBuf out, int contentRoom) {
     switch (reply) {
       case Reply.Bulk bulk when bulk.length() <= contentRoom -> bulk.encode(out, version);
-      case Reply.Int _, Reply.Null _ -> reply.encode(out, version);
+      case Reply.Int _, Reply.Null _, Reply.Float64 _ -> reply.encode(out, version);
       case Reply.SimpleString(String text) when ByteBufUtil.utf8MaxBytes(text) <= contentRoom ->
           reply.encode(out, version);
       case Reply.Array(List<Reply> elements) -> {

@@ -15,7 +15,7 @@ public final class ReplySizes {
   public static long estimateHeapBytes(Reply reply) {
     return switch (reply) {
       case Reply.PreEncoded _, Reply.Null _ -> Long.BYTES;
-      case Reply.Int _, Reply.StreamedBulk _ -> ELEMENT_OVERHEAD_BYTES;
+      case Reply.Int _, Reply.Float64 _, Reply.StreamedBulk _ -> ELEMENT_OVERHEAD_BYTES;
       case Reply.Bulk bulk -> addOverhead(bulk.length());
       case Reply.EncodedMap map -> addOverhead(map.elements().length);
       case Reply.SimpleString(String text) -> addOverhead(text.length());

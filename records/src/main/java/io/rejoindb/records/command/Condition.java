@@ -1,6 +1,8 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.spec.TransactionSyntax;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
@@ -10,31 +12,28 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
-/** One {@code IF} clause of {@code RJ.TXN}, and the index of the word that follows it. */
-record Condition(BooleanSupplier predicate, int endIndex) {
-  /** Parses {@code key condition...} at {@code index}. */
-  static Condition parse(KeyspaceReader keyspace, Arguments arguments, int index) {
-    byte[] key = arguments.getBytes(index);
-    return switch (arguments.getKeyword(index + 1)) {
-      case "EXISTS" -> new Condition(() -> keyspace.getVersion(key) != 0, index + 2);
-      case "MISSING" -> new Condition(() -> keyspace.getVersion(key) == 0, index + 2);
-      case "VERSION" -> {
-        long version = arguments.getLong(index + 2);
-        yield new Condition(() -> keyspace.getVersion(key) == version, index + 3);
+/** One {@code IF} clause of {@code RJ.TXN}. */
+record Condition(BooleanSupplier predicate) {
+  static Condition parse(
+      KeyspaceReader keyspace, Arguments arguments, TransactionSyntax.ConditionClause clause) {
+    byte[] key = clause.key();
+    int index = clause.operandIndex();
+    return switch (clause.kind()) {
+      case EXISTS -> new Condition(() -> keyspace.getVersion(key) != 0);
+      case MISSING -> new Condition(() -> keyspace.getVersion(key) == 0);
+      case VERSION -> {
+        long version = arguments.getLong(index);
+        yield new Condition(() -> keyspace.getVersion(key) == version);
       }
-      case "VALUE" -> {
-        Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index + 2);
-        yield new Condition(() -> testString(keyspace, key, comparison), index + 4);
+      case VALUE -> {
+        Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index);
+        yield new Condition(() -> testString(keyspace, key, comparison));
       }
-      case "FIELD" -> {
-        byte[] field = arguments.getBytes(index + 2);
-        Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index + 3);
-        yield new Condition(() -> testField(keyspace, key, field, comparison), index + 5);
+      case FIELD -> {
+        byte[] field = arguments.getBytes(index);
+        Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index + 1);
+        yield new Condition(() -> testField(keyspace, key, field, comparison));
       }
-      default ->
-          throw new CommandException(
-              "ERR unknown condition '%s'; expected EXISTS, MISSING, VERSION, VALUE or FIELD"
-                  .formatted(arguments.getText(index + 1)));
     };
   }
 

@@ -1,12 +1,12 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.resp.Reply;
-import java.util.List;
 
 /** The commands that treat a string as a number. */
 final class CounterCommands {
@@ -14,15 +14,13 @@ final class CounterCommands {
 
   private CounterCommands() {}
 
-  static List<Command> createCommands() {
-    KeyPositions key = KeyPositions.FIRST;
-    return new CommandGroup("string")
-        .addWrite("incr", 2, key, (keyspace, arguments) -> addInteger(keyspace, arguments, 1))
-        .addWrite("decr", 2, key, (keyspace, arguments) -> addInteger(keyspace, arguments, -1))
-        .addWrite("incrby", 3, key, CounterCommands::executeIncrby)
-        .addWrite("decrby", 3, key, CounterCommands::executeDecrby)
-        .addWrite("incrbyfloat", 3, key, CounterCommands::executeIncrbyfloat)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addWrite("incr", (keyspace, arguments) -> addInteger(keyspace, arguments, 1))
+        .addWrite("decr", (keyspace, arguments) -> addInteger(keyspace, arguments, -1))
+        .addWrite("incrby", CounterCommands::executeIncrby)
+        .addWrite("decrby", CounterCommands::executeDecrby)
+        .addWrite("incrbyfloat", CounterCommands::executeIncrbyfloat);
   }
 
   private static Reply executeIncrby(KeyspaceWriter keyspace, Arguments arguments) {

@@ -1,13 +1,12 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /** The commands that set and read expiry times. */
@@ -16,19 +15,17 @@ final class ExpiryCommands {
 
   private ExpiryCommands() {}
 
-  static List<Command> createCommands() {
-    KeyPositions key = KeyPositions.FIRST;
-    return new CommandGroup("generic")
-        .addWrite("expire", -3, key, createExpireHandler(ExpiryUnit.EX))
-        .addWrite("pexpire", -3, key, createExpireHandler(ExpiryUnit.PX))
-        .addWrite("expireat", -3, key, createExpireHandler(ExpiryUnit.EXAT))
-        .addWrite("pexpireat", -3, key, createExpireHandler(ExpiryUnit.PXAT))
-        .addWrite("persist", 2, key, ExpiryCommands::executePersist)
-        .addRead("ttl", 2, key, createTtlHandler(ExpiryUnit.EX))
-        .addRead("pttl", 2, key, createTtlHandler(ExpiryUnit.PX))
-        .addRead("expiretime", 2, key, createTtlHandler(ExpiryUnit.EXAT))
-        .addRead("pexpiretime", 2, key, createTtlHandler(ExpiryUnit.PXAT))
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addWrite("expire", createExpireHandler(ExpiryUnit.EX))
+        .addWrite("pexpire", createExpireHandler(ExpiryUnit.PX))
+        .addWrite("expireat", createExpireHandler(ExpiryUnit.EXAT))
+        .addWrite("pexpireat", createExpireHandler(ExpiryUnit.PXAT))
+        .addWrite("persist", ExpiryCommands::executePersist)
+        .addRead("ttl", createTtlHandler(ExpiryUnit.EX))
+        .addRead("pttl", createTtlHandler(ExpiryUnit.PX))
+        .addRead("expiretime", createTtlHandler(ExpiryUnit.EXAT))
+        .addRead("pexpiretime", createTtlHandler(ExpiryUnit.PXAT));
   }
 
   private static Command.Handler<KeyspaceWriter> createExpireHandler(ExpiryUnit unit) {

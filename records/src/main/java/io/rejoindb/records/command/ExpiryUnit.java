@@ -1,6 +1,7 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 
 /** The ways to state an expiry time, named as in the options of {@code SET}. */

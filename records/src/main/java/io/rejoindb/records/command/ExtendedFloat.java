@@ -2,7 +2,7 @@ package io.rejoindb.records.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import java.math.BigDecimal;
 import java.math.BigInteger;

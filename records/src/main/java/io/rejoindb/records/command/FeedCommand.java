@@ -1,10 +1,12 @@
 package io.rejoindb.records.command;
 
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.feed.FeedRequest;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.resp.HashSlots;
 import java.util.concurrent.TimeUnit;
 
@@ -13,18 +15,13 @@ import java.util.concurrent.TimeUnit;
  * keyspace.
  */
 public final class FeedCommand {
+  /** Stands for the command in a request, which the feed answers without executing it. */
   public static final Command COMMAND =
-      new CommandGroup("record")
-          .addRead(
-              "rj.changes",
-              -3,
-              Command.KeyPositions.FIRST,
-              (_, _) -> {
-                throw new CommandException(
-                    "ERR Command 'rj.changes' not allowed inside a transaction");
-              })
-          .getCommands()
-          .getFirst();
+      new Command(
+          CommandSpecs.CHANGES,
+          (_, _) -> {
+            throw new IllegalStateException("a feed request was executed on a keyspace");
+          });
 
   private static final int MAX_BLOCK_MILLIS = 60_000;
 
@@ -36,7 +33,7 @@ public final class FeedCommand {
    */
   public static FeedRequest parseRequest(
       byte[][] words, GroupId ownGroup, boolean reportsProgress) {
-    Arguments arguments = new Arguments(COMMAND.getName(), words);
+    Arguments arguments = new Arguments(CommandSpecs.CHANGES.getName(), words);
     int blockMillis = 0;
     Integer copySlot = null;
     for (int index = 3; index < arguments.getCount(); index += 2) {

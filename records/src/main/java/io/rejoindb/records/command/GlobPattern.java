@@ -1,6 +1,6 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordLimits;
 import java.util.Arrays;

@@ -1,7 +1,8 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.records.keyspace.HashEditor;
 import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
@@ -14,22 +15,20 @@ import java.util.List;
 final class HashCommands {
   private HashCommands() {}
 
-  static List<Command> createCommands() {
-    KeyPositions key = KeyPositions.FIRST;
-    return new CommandGroup("hash")
-        .addRead("hget", 3, key, HashCommands::executeHget)
-        .addRead("hmget", -3, key, HashCommands::executeHmget)
-        .addRead("hexists", 3, key, HashCommands::executeHexists)
-        .addRead("hstrlen", 3, key, HashCommands::executeHstrlen)
-        .addRead("hlen", 2, key, HashCommands::executeHlen)
-        .addWrite("hset", -4, key, HashCommands::executeHset)
-        .addWrite("hmset", -4, key, HashCommands::executeHmset)
-        .addWrite("hsetnx", 4, key, HashCommands::executeHsetnx)
-        .addWrite("hdel", -3, key, HashCommands::executeHdel)
-        .addWrite("hgetdel", -5, key, HashCommands::executeHgetdel)
-        .addWrite("hincrby", 4, key, HashCommands::executeHincrby)
-        .addWrite("hincrbyfloat", 4, key, HashCommands::executeHincrbyfloat)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addRead("hget", HashCommands::executeHget)
+        .addRead("hmget", HashCommands::executeHmget)
+        .addRead("hexists", HashCommands::executeHexists)
+        .addRead("hstrlen", HashCommands::executeHstrlen)
+        .addRead("hlen", HashCommands::executeHlen)
+        .addWrite("hset", HashCommands::executeHset)
+        .addWrite("hmset", HashCommands::executeHmset)
+        .addWrite("hsetnx", HashCommands::executeHsetnx)
+        .addWrite("hdel", HashCommands::executeHdel)
+        .addWrite("hgetdel", HashCommands::executeHgetdel)
+        .addWrite("hincrby", HashCommands::executeHincrby)
+        .addWrite("hincrbyfloat", HashCommands::executeHincrbyfloat);
   }
 
   private static int getValueLength(KeyspaceReader keyspace, Arguments arguments) {

@@ -3,8 +3,8 @@ package io.rejoindb.records.command;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.reply.ReplySizes;
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.HashReplies.Content;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** The commands that list the fields of a hash. */
 final class HashScanCommands {
-  private static final String HRANDFIELD = "hrandfield";
+
   private static final long MAX_RANDOM_COUNT = 1 << 20;
   private static final byte[] NO_VALUE = {};
 
@@ -31,15 +31,13 @@ final class HashScanCommands {
 
   private HashScanCommands() {}
 
-  static List<Command> createCommands() {
-    KeyPositions key = KeyPositions.FIRST;
-    return new CommandGroup("hash")
-        .addRead("hgetall", 2, key, createListHandler(Content.NAMES_AND_VALUES))
-        .addRead("hkeys", 2, key, createListHandler(Content.NAMES))
-        .addRead("hvals", 2, key, createListHandler(Content.VALUES))
-        .addRead("hscan", -3, key, HashScanCommands::executeHscan)
-        .addRead(HRANDFIELD, -2, key, HashScanCommands::executeHrandfield)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addRead("hgetall", createListHandler(Content.NAMES_AND_VALUES))
+        .addRead("hkeys", createListHandler(Content.NAMES))
+        .addRead("hvals", createListHandler(Content.VALUES))
+        .addRead("hscan", HashScanCommands::executeHscan)
+        .addRead("hrandfield", HashScanCommands::executeHrandfield);
   }
 
   private static Command.Handler<KeyspaceReader> createListHandler(Content content) {

@@ -1,7 +1,7 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -9,7 +9,6 @@ import io.rejoindb.records.keyspace.RecordCopies;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 
 /** The commands on keys of any type. */
@@ -18,21 +17,20 @@ final class KeyCommands {
 
   private KeyCommands() {}
 
-  static List<Command> createCommands() {
-    return new CommandGroup("generic")
-        .addRead("exists", -2, KeyPositions.ALL, KeyCommands::executeExists)
-        .addRead("touch", -2, KeyPositions.ALL, KeyCommands::executeExists)
-        .addRead("type", 2, KeyPositions.FIRST, KeyCommands::executeType)
-        .addRead("dbsize", 1, KeyPositions.NONE, KeyCommands::executeDbsize)
-        .addRead("memory", -3, new KeyPositions(2, 2, 1), KeyCommands::executeMemoryUsage)
-        .addWrite("del", -2, KeyPositions.ALL, KeyCommands::executeDel)
-        .addWrite("unlink", -2, KeyPositions.ALL, KeyCommands::executeDel)
-        .addWrite("rename", 3, KeyPositions.FIRST_TWO, KeyCommands::executeRename)
-        .addWrite("renamenx", 3, KeyPositions.FIRST_TWO, KeyCommands::executeRenamenx)
-        .addWrite("copy", -3, KeyPositions.FIRST_TWO, KeyCommands::executeCopy)
-        .addWrite("flushall", -1, KeyPositions.NONE, KeyCommands::executeFlush)
-        .addWrite("flushdb", -1, KeyPositions.NONE, KeyCommands::executeFlush)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addRead("exists", KeyCommands::executeExists)
+        .addRead("touch", KeyCommands::executeExists)
+        .addRead("type", KeyCommands::executeType)
+        .addRead("dbsize", KeyCommands::executeDbsize)
+        .addRead("memory", KeyCommands::executeMemoryUsage)
+        .addWrite("del", KeyCommands::executeDel)
+        .addWrite("unlink", KeyCommands::executeDel)
+        .addWrite("rename", KeyCommands::executeRename)
+        .addWrite("renamenx", KeyCommands::executeRenamenx)
+        .addWrite("copy", KeyCommands::executeCopy)
+        .addWrite("flushall", KeyCommands::executeFlush)
+        .addWrite("flushdb", KeyCommands::executeFlush);
   }
 
   private static Reply executeExists(KeyspaceReader keyspace, Arguments arguments) {

@@ -1,6 +1,7 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.resp.Reply;
@@ -44,10 +45,8 @@ final class LcsCommand {
     }
   }
 
-  static List<Command> createCommands() {
-    return new CommandGroup("string")
-        .addRead("lcs", -3, Command.KeyPositions.FIRST_TWO, LcsCommand::executeLcs)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers.addRead("lcs", LcsCommand::executeLcs);
   }
 
   private static Reply executeLcs(KeyspaceReader keyspace, Arguments arguments) {

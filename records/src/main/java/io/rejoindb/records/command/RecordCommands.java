@@ -3,8 +3,8 @@ package io.rejoindb.records.command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.commands.reply.ReplySizes;
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.HashReplies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
@@ -27,12 +27,11 @@ final class RecordCommands {
 
   private RecordCommands() {}
 
-  static List<Command> createCommands() {
-    return new CommandGroup("record")
-        .addRead("rj.get", 2, KeyPositions.FIRST, RecordCommands::executeGet)
-        .addRead("rj.version", 2, KeyPositions.FIRST, RecordCommands::executeVersion)
-        .addRead("rj.range", -2, KeyPositions.FIRST, RecordCommands::executeRange)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addRead("rj.get", RecordCommands::executeGet)
+        .addRead("rj.version", RecordCommands::executeVersion)
+        .addRead("rj.range", RecordCommands::executeRange);
   }
 
   private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {

@@ -1,6 +1,6 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
+import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.records.keyspace.KeyListReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
@@ -29,12 +29,11 @@ final class ScanCommands {
 
   private ScanCommands() {}
 
-  static List<Command> createCommands() {
-    return new CommandGroup("generic")
-        .addRead("scan", -2, KeyPositions.NONE, ScanCommands::executeScan)
-        .addRead("keys", 2, KeyPositions.NONE, ScanCommands::executeKeys)
-        .addRead("randomkey", 1, KeyPositions.NONE, ScanCommands::executeRandomkey)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addRead("scan", ScanCommands::executeScan)
+        .addRead("keys", ScanCommands::executeKeys)
+        .addRead("randomkey", ScanCommands::executeRandomkey);
   }
 
   private static Reply executeScan(KeyspaceReader keyspace, Arguments arguments) {

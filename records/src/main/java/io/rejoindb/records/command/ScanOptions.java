@@ -1,6 +1,7 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

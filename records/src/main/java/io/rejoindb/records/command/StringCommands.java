@@ -1,7 +1,8 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordLimits;
@@ -9,7 +10,6 @@ import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.resp.Reply;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that read strings, or change a part of one. */
@@ -18,19 +18,17 @@ final class StringCommands {
 
   private StringCommands() {}
 
-  static List<Command> createCommands() {
-    KeyPositions key = KeyPositions.FIRST;
-    return new CommandGroup("string")
-        .addRead("get", 2, key, StringCommands::executeGet)
-        .addRead("mget", -2, KeyPositions.ALL, StringCommands::executeMget)
-        .addRead("strlen", 2, key, StringCommands::executeStrlen)
-        .addRead("getrange", 4, key, StringCommands::executeGetrange)
-        .addRead("substr", 4, key, StringCommands::executeGetrange)
-        .addRead("getbit", 3, key, StringCommands::executeGetbit)
-        .addWrite("append", 3, key, StringCommands::executeAppend)
-        .addWrite("setrange", 4, key, StringCommands::executeSetrange)
-        .addWrite("setbit", 4, key, StringCommands::executeSetbit)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addRead("get", StringCommands::executeGet)
+        .addRead("mget", StringCommands::executeMget)
+        .addRead("strlen", StringCommands::executeStrlen)
+        .addRead("getrange", StringCommands::executeGetrange)
+        .addRead("substr", StringCommands::executeGetrange)
+        .addRead("getbit", StringCommands::executeGetbit)
+        .addWrite("append", StringCommands::executeAppend)
+        .addWrite("setrange", StringCommands::executeSetrange)
+        .addWrite("setbit", StringCommands::executeSetbit);
   }
 
   private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {

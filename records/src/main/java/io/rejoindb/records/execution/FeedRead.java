@@ -2,6 +2,7 @@ package io.rejoindb.records.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -11,7 +12,6 @@ import io.rejoindb.records.feed.BatchBuilder;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedRequest;
 import io.rejoindb.records.feed.StreamStarts;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.MemoryShortageException;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.RowKeys;

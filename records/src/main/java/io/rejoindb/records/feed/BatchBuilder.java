@@ -2,6 +2,7 @@ package io.rejoindb.records.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.LogEntry;
@@ -9,7 +10,6 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.records.keyspace.ChangeDecoder;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.Timeline;

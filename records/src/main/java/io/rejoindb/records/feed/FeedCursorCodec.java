@@ -1,5 +1,6 @@
 package io.rejoindb.records.feed;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
@@ -7,7 +8,6 @@ import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.platform.disk.Checksums;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.store.OwnershipRows;
 import io.rejoindb.store.RowKey;

@@ -2,12 +2,12 @@ package io.rejoindb.records.feed;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.store.RowKey;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.rejoindb.records.feed;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
@@ -12,7 +13,6 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.ChangeDecoder.DecodedEntry;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;

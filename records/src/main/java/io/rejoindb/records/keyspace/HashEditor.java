@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.EntryAnnotation;
 import io.rejoindb.store.RowKey;

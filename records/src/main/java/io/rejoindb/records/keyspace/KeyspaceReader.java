@@ -3,6 +3,7 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.AgreedTime;

@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;

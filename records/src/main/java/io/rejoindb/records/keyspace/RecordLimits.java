@@ -1,9 +1,12 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+
 /** The size limits of records and requests. */
 public final class RecordLimits {
   /** The maximum length of a key, and of the name of a hash field. */
-  public static final int MAX_KEY_BYTES = 4 << 10;
+  public static final int MAX_KEY_BYTES = Arguments.MAX_KEY_BYTES;
 
   /** The maximum length of a string, and of the value of a hash field. */
   public static final int MAX_VALUE_BYTES = 8 << 20;

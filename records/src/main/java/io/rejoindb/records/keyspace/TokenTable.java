@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** The requests that the leader queues for its own write executor. */
 public final class InternalRequests {
   private static final Command LOOKUP = Command.createExpiryCheck();
-  private static final byte[] LOOKUP_NAME = LOOKUP.getName().getBytes(US_ASCII);
+  private static final byte[] LOOKUP_NAME = LOOKUP.getSpec().getName().getBytes(US_ASCII);
 
   private InternalRequests() {}
 

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.records.command.Command;
+import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
 import io.rejoindb.records.keyspace.ChunkedValue;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Request {
   /** The slot of a request that has no key. */
-  public static final int NO_SLOT = -1;
+  public static final int NO_SLOT = CommandSpec.NO_SLOT;
 
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
@@ -95,16 +97,21 @@ public final class Request {
     this.slot = slot;
     keySlot = slot;
     this.sizeBytes = sizeBytes;
-    isWrite = body.command().isWrite();
+    isWrite = body.command().getSpec().isWrite();
   }
 
   /**
    * Creates the request for a command.
    *
-   * @param arguments the command's name and arguments, which {@link Command#validate} has accepted
+   * @param arguments the command's name and arguments, which {@link CommandSpec#validate} has
+   *     accepted
    * @param slot the slot of all its keys, or {@link #NO_SLOT}
    */
-  public static Request of(Command command, byte[][] arguments, int slot) {
+  public static Request of(CommandSpec spec, byte[][] arguments, int slot) {
+    return of(CommandTable.get(spec), arguments, slot);
+  }
+
+  static Request of(Command command, byte[][] arguments, int slot) {
     long sizeBytes = computeSize(arguments);
     List<LargeValue> largeValues =
         ChunkedValue.isLarge(sizeBytes)

@@ -1,17 +1,16 @@
 package io.rejoindb.records.request;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.spec.CommandFlag;
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.LargeValue;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +31,6 @@ record RequestBody(
       new RequestBody(
           Command.createInternal(_ -> Reply.NULL), NO_ARGUMENTS, List.of(), List.of(), null);
 
-  private static final Command DBSIZE =
-      requireNonNull(CommandTable.find("DBSIZE".getBytes(US_ASCII)));
-  private static final Set<String> LISTING_NAMES = Set.of("keys", "scan", "randomkey", "dbsize");
-  private static final Set<String> FLUSH_NAMES = Set.of("flushall", "flushdb");
   private static final byte[][] MULTI = {"MULTI".getBytes(US_ASCII)};
   private static final byte[][] EXEC = {"EXEC".getBytes(US_ASCII)};
 
@@ -64,15 +59,15 @@ record RequestBody(
 
   /** Returns whether the command reads only which keys exist, their types and expiry times. */
   boolean isListing() {
-    return LISTING_NAMES.contains(command.getName());
+    return command.getSpec().hasFlag(CommandFlag.LISTS_KEYS);
   }
 
   boolean isFlush() {
-    return FLUSH_NAMES.contains(command.getName());
+    return command.getSpec().hasFlag(CommandFlag.DELETES_ALL_KEYS);
   }
 
   boolean isKeyCount() {
-    return command.equals(DBSIZE);
+    return command.getSpec().hasFlag(CommandFlag.COUNTS_KEYS);
   }
 
   /**
@@ -94,8 +89,7 @@ record RequestBody(
 
   /** Returns the first key, or null if the command has no key of its own. */
   byte @Nullable [] findFirstKey() {
-    int index = command.getKeyPositions().first();
-    return index == 0 ? null : arguments[index];
+    return command.getSpec().findFirstKey(arguments);
   }
 
   /** Returns the name and arguments of the command, or of a transaction's first command. */
@@ -124,7 +118,7 @@ record RequestBody(
   }
 
   private boolean isTableCommand() {
-    return arguments.length > 0 && command.equals(CommandTable.find(arguments[0]));
+    return arguments.length > 0 && command.getSpec().equals(CommandSpecs.find(arguments[0]));
   }
 
   /** Returns the name and arguments of the command, or of each command of a transaction. */

@@ -1,7 +1,7 @@
 package io.rejoindb.records.request;
 
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.records.keyspace.CommandException;
 import io.rejoindb.records.keyspace.CreationLog;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.HashSlots;

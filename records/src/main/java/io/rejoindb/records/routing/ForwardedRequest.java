@@ -1,10 +1,11 @@
 package io.rejoindb.records.routing;
 
+import io.rejoindb.commands.spec.CommandFlag;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.records.command.Command;
-import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.request.ClientWatermark;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;
@@ -53,16 +54,15 @@ public record ForwardedRequest(
   }
 
   /** A transaction has no slot if one of its commands has no key, but its other commands do. */
-  private int computeSlot(Command command, byte[][] arguments) {
-    int keyIndex = command.getKeyPositions().first();
-    return slot != Request.NO_SLOT || keyIndex == 0
-        ? slot
-        : HashSlots.computeSlot(arguments[keyIndex]);
+  private int computeSlot(CommandSpec command, byte[][] arguments) {
+    byte[] key = command.findFirstKey(arguments);
+    return slot != Request.NO_SLOT || key == null ? slot : HashSlots.computeSlot(key);
   }
 
   private @Nullable Request createRequest(byte[][] arguments) {
-    Command command = CommandTable.find(arguments[0]);
+    CommandSpec command = CommandSpecs.find(arguments[0]);
     return command != null
+            && !command.hasFlag(CommandFlag.NO_MULTI)
             && command.validate(arguments) == null
             && client.role.includes(command.getRequiredRole())
         ? Request.of(command, arguments, computeSlot(command, arguments))

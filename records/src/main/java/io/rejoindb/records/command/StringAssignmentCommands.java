@@ -1,43 +1,41 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.records.command.Command.KeyPositions;
-import io.rejoindb.records.keyspace.CommandException;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.resp.Reply;
-import java.util.List;
 import java.util.Set;
 
 /** The commands that replace or delete whole strings. */
-final class SetCommands {
+final class StringAssignmentCommands {
   private static final Set<String> SET_OPTIONS = Set.of("NX", "XX", "IFEQ", "GET", "KEEPTTL");
   private static final Set<String> MSETEX_OPTIONS = Set.of("NX", "XX", "KEEPTTL");
   private static final Set<String> GETEX_OPTIONS = Set.of("PERSIST");
 
-  private SetCommands() {}
+  private StringAssignmentCommands() {}
 
-  static List<Command> createCommands() {
-    KeyPositions key = KeyPositions.FIRST;
-    return new CommandGroup("string")
-        .addWrite("set", -3, key, SetCommands::executeSet)
-        .addWrite("setnx", 3, key, SetCommands::executeMsetnx)
-        .addWrite("setex", 4, key, createSetexHandler(ExpiryUnit.EX))
-        .addWrite("psetex", 4, key, createSetexHandler(ExpiryUnit.PX))
-        .addWrite("getset", 3, key, SetCommands::executeGetset)
-        .addWrite("getdel", 2, key, SetCommands::executeGetdel)
-        .addWrite("getex", -2, key, SetCommands::executeGetex)
-        .addWrite("delifeq", 3, key, SetCommands::executeDelifeq)
-        .addWrite("mset", -3, KeyPositions.PAIRS, SetCommands::executeMset)
-        .addWrite("msetnx", -3, KeyPositions.PAIRS, SetCommands::executeMsetnx)
-        .addWrite("msetex", -4, KeyPositions.COUNTED_PAIRS, SetCommands::executeMsetex)
-        .getCommands();
+  static void addHandlers(CommandHandlers handlers) {
+    handlers
+        .addWrite("set", StringAssignmentCommands::executeSet)
+        .addWrite("setnx", StringAssignmentCommands::executeMsetnx)
+        .addWrite("setex", createSetexHandler(ExpiryUnit.EX))
+        .addWrite("psetex", createSetexHandler(ExpiryUnit.PX))
+        .addWrite("getset", StringAssignmentCommands::executeGetset)
+        .addWrite("getdel", StringAssignmentCommands::executeGetdel)
+        .addWrite("getex", StringAssignmentCommands::executeGetex)
+        .addWrite("delifeq", StringAssignmentCommands::executeDelifeq)
+        .addWrite("mset", StringAssignmentCommands::executeMset)
+        .addWrite("msetnx", StringAssignmentCommands::executeMsetnx)
+        .addWrite("msetex", StringAssignmentCommands::executeMsetex);
   }
 
   private static Reply executeSet(KeyspaceWriter keyspace, Arguments arguments) {
     byte[] key = arguments.getKey();
-    SetOptions options = new SetOptions(keyspace, arguments, 3, SET_OPTIONS);
+    AssignmentOptions options = new AssignmentOptions(keyspace, arguments, 3, SET_OPTIONS);
     StoredRecord current =
         options.needsString() ? keyspace.peekString(key) : keyspace.peekRecord(key);
     boolean isConditionMet = options.isConditionMet(keyspace, current);
@@ -78,7 +76,7 @@ final class SetCommands {
   }
 
   private static Reply executeGetex(KeyspaceWriter keyspace, Arguments arguments) {
-    SetOptions options = new SetOptions(keyspace, arguments, 2, GETEX_OPTIONS);
+    AssignmentOptions options = new AssignmentOptions(keyspace, arguments, 2, GETEX_OPTIONS);
     StoredRecord current = keyspace.peekString(arguments.getKey());
     Reply oldValue = ValueReplies.readString(keyspace, current);
     if (current != null
@@ -132,7 +130,8 @@ final class SetCommands {
       throw Arguments.createSyntaxError();
     }
     int endIndex = 2 + 2 * (int) keyCount;
-    SetOptions options = new SetOptions(keyspace, arguments, endIndex, MSETEX_OPTIONS);
+    AssignmentOptions options =
+        new AssignmentOptions(keyspace, arguments, endIndex, MSETEX_OPTIONS);
     for (int index = 2; index < endIndex; index += 2) {
       if (!options.isConditionMet(keyspace, keyspace.peekRecord(arguments.getBytes(index)))) {
         return Replies.ofBoolean(false);

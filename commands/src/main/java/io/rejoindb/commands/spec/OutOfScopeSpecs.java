@@ -1,31 +1,30 @@
-package io.rejoindb.records.command;
+package io.rejoindb.commands.spec;
 
-import io.rejoindb.records.keyspace.KeyspaceReader;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Valkey's commands for what RejoinDB does not store or do. Each replies an error that says so. */
-final class OutOfScopeCommands {
-  private OutOfScopeCommands() {}
+final class OutOfScopeSpecs {
+  private OutOfScopeSpecs() {}
 
-  static List<Command> createCommands() {
-    List<Command> commands = new ArrayList<>();
+  static List<CommandSpec> createSpecs() {
+    List<CommandSpec> specs = new ArrayList<>();
     addGroup(
-        commands,
+        specs,
         "lists",
         """
         blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx
         lrange lrem lset ltrim rpop rpoplpush rpush rpushx sort sort_ro\
         """);
     addGroup(
-        commands,
+        specs,
         "sets",
         """
         sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember
         smove spop srandmember srem sscan sunion sunionstore\
         """);
     addGroup(
-        commands,
+        specs,
         "sorted sets",
         """
         bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard
@@ -34,46 +33,44 @@ final class OutOfScopeCommands {
         zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion zunionstore\
         """);
     addGroup(
-        commands,
+        specs,
         "streams",
         """
         xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup
         xrevrange xsetid xtrim\
         """);
     addGroup(
-        commands,
+        specs,
         "geospatial indexes",
         "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore");
-    addGroup(commands, "HyperLogLogs", "pfadd pfcount pfmerge");
-    addGroup(commands, "bit fields", "bitcount bitfield bitfield_ro bitop bitpos");
+    addGroup(specs, "HyperLogLogs", "pfadd pfcount pfmerge");
+    addGroup(specs, "bit fields", "bitcount bitfield bitfield_ro bitop bitpos");
     addGroup(
-        commands,
+        specs,
         "expiring hash fields",
         """
         hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex
         httl\
         """);
-    addGroup(commands, "serialized values", "dump restore migrate");
-    addGroup(commands, "scripts", "eval eval_ro evalsha evalsha_ro fcall fcall_ro script");
+    addGroup(specs, "serialized values", "dump restore migrate");
+    addGroup(specs, "scripts", "eval eval_ro evalsha evalsha_ro fcall fcall_ro script");
     addGroup(
-        commands,
+        specs,
         "pub/sub channels",
         """
         psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe
         unsubscribe\
         """);
-    return commands;
+    return specs;
   }
 
-  private static void addGroup(List<Command> commands, String group, String names) {
-    Command.Handler<KeyspaceReader> handler =
-        (_, _) -> {
-          throw new IllegalStateException("a command for " + group + " passed validation");
-        };
+  private static void addGroup(List<CommandSpec> specs, String group, String names) {
     for (String name : names.replace('\n', ' ').split(" ", -1)) {
-      commands.add(
-          new Command(
-              name, group, -1, Command.KeyPositions.NONE, Command.Kind.OUT_OF_SCOPE, handler));
+      specs.add(
+          CommandSpec.createBuilder(name, group, -1)
+              .setKeys(ArgumentPositions.NONE)
+              .addFlags(CommandFlag.OUT_OF_SCOPE)
+              .build());
     }
   }
 }

@@ -1,12 +1,13 @@
 package io.rejoindb.records.command;
 
+import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.StoredRecord;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The options of {@code SET}, {@code MSETEX} and {@code GETEX}. */
-final class SetOptions {
+final class AssignmentOptions {
   private static final Set<String> CONDITIONS = Set.of("NX", "XX", "IFEQ");
 
   /** The keywords {@code NX}, {@code XX} or {@code IFEQ}; empty if there is no condition. */
@@ -20,7 +21,8 @@ final class SetOptions {
   private boolean hasGet;
 
   /** Parses the arguments from {@code startIndex} on. Expiry units are always allowed. */
-  SetOptions(KeyspaceReader keyspace, Arguments arguments, int startIndex, Set<String> allowed) {
+  AssignmentOptions(
+      KeyspaceReader keyspace, Arguments arguments, int startIndex, Set<String> allowed) {
     int expiryIndex = 0;
     for (int index = startIndex; index < arguments.getCount(); index++) {
       String keyword = arguments.getKeyword(index);

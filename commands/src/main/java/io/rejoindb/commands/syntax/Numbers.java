@@ -1,18 +1,17 @@
-package io.rejoindb.records.command;
+package io.rejoindb.commands.syntax;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.rejoindb.records.keyspace.CommandException;
 import org.jspecify.annotations.Nullable;
 
 /** Parses, adds and formats 64-bit integers by Valkey's rules. */
-final class Numbers {
+public final class Numbers {
   private static final int MAX_LENGTH = 20;
 
   private Numbers() {}
 
   /** Returns the value of a canonical decimal integer (no plus sign or padding), else null. */
-  static @Nullable Long parseLong(byte[] text) {
+  public static @Nullable Long parseLong(byte[] text) {
     int start = text.length > 1 && text[0] == '-' ? 1 : 0;
     if (text.length == 0 || text.length > MAX_LENGTH || (text[start] == '0' && text.length > 1)) {
       return null;
@@ -27,11 +26,11 @@ final class Numbers {
     }
   }
 
-  static long requireLong(byte[] text) {
+  public static long requireLong(byte[] text) {
     return requireLong(text, "ERR value is not an integer or out of range");
   }
 
-  static long requireLong(byte[] text, String error) {
+  public static long requireLong(byte[] text, String error) {
     Long value = parseLong(text);
     if (value == null) {
       throw new CommandException(error);
@@ -39,7 +38,7 @@ final class Numbers {
     return value;
   }
 
-  static long addExactly(long value, long increment) {
+  public static long addExactly(long value, long increment) {
     try {
       return Math.addExact(value, increment);
     } catch (ArithmeticException _) {
@@ -47,7 +46,7 @@ final class Numbers {
     }
   }
 
-  static byte[] formatLong(long value) {
+  public static byte[] formatLong(long value) {
     return Long.toString(value).getBytes(ISO_8859_1);
   }
 }

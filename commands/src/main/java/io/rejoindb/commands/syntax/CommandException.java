@@ -1,4 +1,4 @@
-package io.rejoindb.records.keyspace;
+package io.rejoindb.commands.syntax;
 
 import io.rejoindb.resp.Reply;
 

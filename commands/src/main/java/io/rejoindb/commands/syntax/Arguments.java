@@ -1,72 +1,72 @@
-package io.rejoindb.records.command;
+package io.rejoindb.commands.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.rejoindb.records.keyspace.CommandException;
-import io.rejoindb.records.keyspace.RecordLimits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
 /** The words of one command. Index 0 is its name. Parse failures throw Valkey's errors. */
-record Arguments(String commandName, byte[][] words) {
+public record Arguments(String commandName, byte[][] words) {
+  /** The maximum length of a key. */
+  public static final int MAX_KEY_BYTES = 4 << 10;
+
   private static final int MAX_QUOTED_LENGTH = 128;
 
-  int getCount() {
+  public int getCount() {
     return words.length;
   }
 
-  byte[] getKey() {
+  public byte[] getKey() {
     return words[1];
   }
 
   /** Returns a word, and throws a syntax error if there is none at {@code index}. */
-  byte[] getBytes(int index) {
+  public byte[] getBytes(int index) {
     if (index >= words.length) {
       throw createSyntaxError();
     }
     return words[index];
   }
 
-  List<byte[]> getWordsFrom(int startIndex) {
+  public List<byte[]> getWordsFrom(int startIndex) {
     return Arrays.asList(words).subList(startIndex, words.length);
   }
 
   /** Returns the start of a word, for an error message. */
-  String getText(int index) {
+  public String getText(int index) {
     byte[] word = getBytes(index);
     return new String(word, 0, Math.min(word.length, MAX_QUOTED_LENGTH), UTF_8);
   }
 
   /** Returns a word in upper case, to be compared with keywords. */
-  String getKeyword(int index) {
+  public String getKeyword(int index) {
     return getText(index).toUpperCase(Locale.ROOT);
   }
 
-  long getLong(int index) {
+  public long getLong(int index) {
     return Numbers.requireLong(getBytes(index));
   }
 
   /** Throws an arity error unless the words from {@code startIndex} on are pairs. */
-  void checkPairs(int startIndex) {
+  public void checkPairs(int startIndex) {
     if ((words.length - startIndex) % 2 != 0) {
       throw createArityError(commandName);
     }
   }
 
-  static void checkKeyLength(byte[] key) {
-    if (key.length > RecordLimits.MAX_KEY_BYTES) {
+  public static void checkKeyLength(byte[] key) {
+    if (key.length > MAX_KEY_BYTES) {
       throw new CommandException(
-          "ERR key of %d bytes exceeds the limit of %d bytes"
-              .formatted(key.length, RecordLimits.MAX_KEY_BYTES));
+          "ERR key of %d bytes exceeds the limit of %d bytes".formatted(key.length, MAX_KEY_BYTES));
     }
   }
 
-  static CommandException createSyntaxError() {
+  public static CommandException createSyntaxError() {
     return new CommandException("ERR syntax error");
   }
 
-  static CommandException createArityError(String commandName) {
+  public static CommandException createArityError(String commandName) {
     return new CommandException("ERR wrong number of arguments for '" + commandName + "' command");
   }
 }

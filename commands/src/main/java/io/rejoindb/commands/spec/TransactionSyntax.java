@@ -1,0 +1,130 @@
+package io.rejoindb.commands.spec;
+
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.resp.HashSlots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Parses the commands that run other commands. Each method throws a {@link CommandException} for
+ * malformed arguments, and for a key outside the slot of the first.
+ *
+ * <pre>
+ * RJ.TXN key [IF key condition]... [DO count command [argument...]]...
+ * RJ.ONCE key token command [argument...]
+ * </pre>
+ */
+public final class TransactionSyntax {
+  public static final int TOKEN_INDEX = 2;
+
+  private static final int MAX_TOKEN_BYTES = 256;
+
+  private TransactionSyntax() {}
+
+  /** The keyword of a condition. */
+  public enum ConditionKind {
+    EXISTS(0),
+    MISSING(0),
+    VERSION(1),
+    VALUE(2),
+    FIELD(3);
+
+    private final int operandCount;
+
+    ConditionKind(int operandCount) {
+      this.operandCount = operandCount;
+    }
+  }
+
+  /** An {@code IF} clause, whose operands start at {@code operandIndex} among the arguments. */
+  public record ConditionClause(byte[] key, ConditionKind kind, int operandIndex) {}
+
+  /** The {@code IF} and {@code DO} clauses of {@code RJ.TXN}. */
+  public record Clauses(List<ConditionClause> conditions, List<Invocation> steps) {}
+
+  public static Clauses parseTransaction(Arguments arguments) {
+    List<ConditionClause> conditions = new ArrayList<>();
+    int index = 2;
+    while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
+      byte[] key = arguments.getBytes(index + 1);
+      Arguments.checkKeyLength(key);
+      checkSlot(arguments, key);
+      ConditionKind kind = parseConditionKind(arguments, index + 2);
+      conditions.add(new ConditionClause(key, kind, index + 3));
+      index += 3 + kind.operandCount;
+    }
+    if (index > arguments.getCount()) {
+      throw Arguments.createSyntaxError();
+    }
+    return new Clauses(conditions, parseSteps(arguments, index));
+  }
+
+  /** Returns the command that {@code RJ.ONCE} runs. */
+  public static Invocation parseOnce(Arguments arguments) {
+    int tokenLength = arguments.getBytes(TOKEN_INDEX).length;
+    if (tokenLength == 0 || tokenLength > MAX_TOKEN_BYTES) {
+      throw new CommandException(
+          "ERR the token has %d bytes; expected 1 to %d".formatted(tokenLength, MAX_TOKEN_BYTES));
+    }
+    return parseNested(arguments, TOKEN_INDEX + 1, arguments.getCount());
+  }
+
+  private static ConditionKind parseConditionKind(Arguments arguments, int index) {
+    String keyword = arguments.getKeyword(index);
+    try {
+      return ConditionKind.valueOf(keyword);
+    } catch (IllegalArgumentException _) {
+      throw new CommandException(
+          "ERR unknown condition '%s'; expected EXISTS, MISSING, VERSION, VALUE or FIELD"
+              .formatted(arguments.getText(index)));
+    }
+  }
+
+  private static List<Invocation> parseSteps(Arguments arguments, int startIndex) {
+    List<Invocation> steps = new ArrayList<>();
+    for (int index = startIndex; index < arguments.getCount(); ) {
+      if (!arguments.getKeyword(index).equals("DO")) {
+        throw new CommandException(
+            "ERR syntax error at '%s'; expected IF clauses, then DO clauses"
+                .formatted(arguments.getText(index)));
+      }
+      long wordCount = arguments.getLong(index + 1);
+      index += 2;
+      if (wordCount < 1 || wordCount > arguments.getCount() - index) {
+        throw new CommandException(
+            "ERR the count of DO is %d, but %d arguments follow"
+                .formatted(wordCount, arguments.getCount() - index));
+      }
+      steps.add(parseNested(arguments, index, index + (int) wordCount));
+      index += (int) wordCount;
+    }
+    return steps;
+  }
+
+  private static Invocation parseNested(Arguments arguments, int startIndex, int endIndex) {
+    byte[][] words = Arrays.copyOfRange(arguments.words(), startIndex, endIndex);
+    CommandSpec spec = CommandSpecs.find(words[0]);
+    if (spec != null) {
+      spec.checkWords(words);
+    }
+    if (spec == null
+        || !spec.hasKeys()
+        || spec.hasFlag(CommandFlag.NO_NESTING)
+        || spec.getName().equals(arguments.commandName())) {
+      throw new CommandException(
+          "ERR '%s' is not a command that '%s' can run"
+              .formatted(arguments.getText(startIndex), arguments.commandName()));
+    }
+    spec.listKeys(words).forEach(key -> checkSlot(arguments, key));
+    return new Invocation(spec, words);
+  }
+
+  private static void checkSlot(Arguments arguments, byte[] key) {
+    if (!Arrays.equals(key, arguments.getKey())
+        && HashSlots.computeSlot(key) != HashSlots.computeSlot(arguments.getKey())) {
+      throw new CommandException("CROSSSLOT Keys in request don't hash to the same slot");
+    }
+  }
+}
