@@ -8,3 +8,5 @@
 - **What remains:** a consumer that queues lines while it goes on reading, a second pipe, and a kill after `--until-current` has exited. No producer can see those, so `--print-cursor` lets the consumer save the cursor with its results.
 - **Cost:** after a kill, the lines of the last read repeat, however old they are. Up to five syncs a second of an output file. With a cursor file, `--until-current` waits for its pipe to drain; after 10 s without a read it exits, and the next run repeats those lines.
 - **Test:** `ChangeOutputTest`, whose `cursorDoesNotPassLinesThatAConsumerHasOnlyQueued` is expected to fail.
+
+**Outcome.** Every rule about what the reader of a pipe has handled was a guess. `--cursor-file` now advances only for a regular file, and a pipe needs `--print-cursor`. That deleted the pipe accounting and the write marker, with their tests. Test: `ChangeOutputTest.cursorFileIsRefusedForAPipeUnlessTheConsumerSavesIt`.

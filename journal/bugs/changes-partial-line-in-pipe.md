@@ -18,3 +18,5 @@ That regression was kept, because a merged line loses a change. `printsNoEmptyLi
 **Cost.** One file is created and deleted for each batch, without a sync. A kill during a write can leave an empty line instead of a partial one.
 
 **Test.** `ChangeOutputTest.endsThePartialLineOfAnEarlierRunOnlyInTheSamePipe`, `endsThePartialLineThatABrokenPipeRetains` and `printsNoEmptyLineToTheNextReaderOfABrokenPipe`.
+
+**Outcome.** A pipe now [needs `--print-cursor`](changes-cursor-passes-unread-lines.md), so a run starts with its repeated cursor and never with an empty line. Test: `ChangeOutputTest.partialLineInAPipeDamagesOnlyTheRepeatedCursor`.

@@ -13,3 +13,5 @@ Found by an independent test of the operator's tools, on real processes.
 **Limit.** A file that is cut exactly between two lines of a hash is valid input. Only the checksums of an export's directory show that.
 
 **Test.** `RestoreCompletenessTest.anImportPublishesNoHashThatAForcedRecoveryHasTruncated`, which found 88 fields without the fix.
+
+**Outcome.** `export` writes `"more":true` in each line of a hash but the last, so a cut file is refused. `import` and `restore-records` compare each group's history before the first write and after the last, and fail if it has changed. Tests: `RecordParserTest.refusesAnExportedHashThatLacksItsLastLine` and `RestoreCompletenessTest.anImportFailsIfAForcedRecoveryHasLostWholeRecords`.

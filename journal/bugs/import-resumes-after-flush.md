@@ -12,3 +12,5 @@ The progress now only advances. An earlier line is written only if its key is st
 **Cost.** One pipelined `EXISTS` for each earlier record, outside `--rate`; not measured. A key that a client has deleted meanwhile is written again. With `--overwrite`, a missing record takes 8 bytes of memory, and the file is read up to twice more.
 
 **Tests.** `RestoreCompletenessTest.aTwiceInterruptedImportKeepsChangesToFinishedLines`, `anInterruptedImportStartsAgainIfItsRecordsAreGone` and `PointInTimeRestoreTest.importChecksEveryLineFirstAndResumes`. The latter took a deleted key that stayed absent as proof of resumption, which is this bug. It now takes a modified key that keeps its value.
+
+**Outcome.** Writing missing keys again undid deletions by clients. A deletion and a flush look alike, so a resumed import now refuses, and the operator passes `--keep-deleted` or `--restart`. A marker key in each group was rejected: it shows in the feed and in `DBSIZE`, and moves away with its slot. Tests: `RestoreCompletenessTest.anInterruptedImportIsRefusedIfItsRecordsAreGone` and the two other tests above, which now expect that a deleted key stays deleted.

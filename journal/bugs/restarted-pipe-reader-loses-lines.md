@@ -10,3 +10,5 @@ If the command was restarted too, nothing was lost. No stored data is affected.
 **Open.** No fix was tried.
 
 **Test.** `ChangeOutputTest.cursorDoesNotPassTheBufferOfAKilledReader` is expected to fail.
+
+**Outcome.** Fixed [with its cause](changes-cursor-passes-unread-lines.md). A printed cursor has the count of changes, so a reader that restarts alone sees that it has missed lines. Test: `ChangeOutputTest.countShowsARestartedReaderThatItHasMissedLines`.

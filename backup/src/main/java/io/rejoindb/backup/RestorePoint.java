@@ -193,6 +193,15 @@ public record RestorePoint(
     return List.copyOf(ownership.keySet());
   }
 
+  /** Returns the slots that {@code groups} own at this point. */
+  public SlotSet findSlots(List<GroupId> groups) throws IOException {
+    SlotSet slots = SlotSet.EMPTY;
+    for (GroupId group : groups) {
+      slots = slots.union(readOwnership(group).getOwnedSlots());
+    }
+    return slots;
+  }
+
   public String describeState() {
     return time == null ? backupName : backupName + " and the archive up to " + time;
   }

@@ -54,11 +54,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,6 +79,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "%nRun 'rejoindb COMMAND --help' for a command's options.",
     versionProvider = RootCommand.VersionProvider.class)
 public final class RootCommand {
+  private static final Pattern URL_PREFIX = Pattern.compile("\\s*\\p{Alpha}[\\p{Alnum}+.-]*://");
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -150,6 +154,7 @@ public final class RootCommand {
   public static CommandLine configure(CommandLine commandLine) {
     return commandLine
         .registerConverter(Duration.class, createConverter(Quantities::parseDuration))
+        .registerConverter(Path.class, createConverter(RootCommand::parsePath))
         .registerConverter(SlotSet.class, createConverter(SlotSet::parse))
         .registerConverter(Address.class, createConverter(Ports::parseAddress))
         .registerConverter(
@@ -176,6 +181,15 @@ public final class RootCommand {
         throw new TypeConversionException(e.getMessage());
       }
     };
+  }
+
+  /** {@link Path#of} would take {@code s3://bucket} as a local directory named {@code s3:}. */
+  private static Path parsePath(String text) {
+    if (URL_PREFIX.matcher(text).lookingAt()) {
+      throw new IllegalArgumentException(
+          "expected a path in a mounted file system, but got the URL \"" + text + "\"");
+    }
+    return Path.of(text);
   }
 
   private static int reportUsageError(ParameterException exception) {

@@ -58,6 +58,9 @@ class RootCommandTest {
           force-recover --config c --group 0                   | --accept-data-loss
           force-recover --config c --accept-data-loss=false    | requires --accept-data-loss
           export --config c --directory d --prefix m\uFFFDnchen | --prefix is not valid
+          backup --config c --directory s3://backups/orders    | but got the URL
+          restore --backup file:///backups --directory d       | but got the URL
+          import --config c https://example.invalid/a.jsonl    | but got the URL
           drain --config c --parallel 0 db1                    | expected a positive integer
           replica --config c --name a --volume v --listen db1  | expected HOST:PORT
           """)

@@ -117,7 +117,7 @@ class ImportOrderTest {
                 cluster.getConfig().getClusterId(),
                 progressDirectory,
                 new RecordWriter.Options(true, 1000, 1, progress))
-            .importFiles(List.of(files));
+            .importFiles(List.of(files), RecordImport.Resumption.KEEP_DELETED);
   }
 
   private long readValue() {

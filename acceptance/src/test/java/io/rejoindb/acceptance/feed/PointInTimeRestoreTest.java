@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -260,10 +261,12 @@ class PointInTimeRestoreTest {
     }
     client.execute(Commands.delete("k0"));
     client.execute(Commands.set("k1", "-1"));
-    Cli.assertSucceeds(arguments);
+    assertThat(Cli.run(arguments).errorOutput()).contains("input.jsonl:1 ", "no longer exists");
+    Cli.assertSucceeds(Stream.concat(Stream.of(arguments), Stream.of("--keep-deleted")).toArray());
 
-    // The deleted key has the value of its last line, and the modified key is not overwritten.
-    for (int number = 0; number < 200; number++) {
+    // The deleted key stays deleted, and the modified key is not overwritten.
+    assertThat(client.execute(Commands.exists("k0"))).isFalse();
+    for (int number = 1; number < 200; number++) {
       assertThat(client.execute(Commands.increment("k" + number, 0)))
           .isEqualTo(number == 1 ? -1 : 2L * number + 1);
     }

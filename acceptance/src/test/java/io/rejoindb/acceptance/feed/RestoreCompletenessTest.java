@@ -422,7 +422,7 @@ class RestoreCompletenessTest {
   }
 
   @Test
-  void anInterruptedImportStartsAgainIfItsRecordsAreGone() throws Exception {
+  void anInterruptedImportIsRefusedIfItsRecordsAreGone() throws Exception {
     startCluster(1, Cli.getLauncher());
     List<String> keys = IntStream.range(0, 200).mapToObj(number -> "order:" + number).toList();
     Path file =
@@ -438,7 +438,11 @@ class RestoreCompletenessTest {
     keys.forEach(key -> client.execute(Commands.delete(key)));
     client.execute(Commands.set(keys.get(1), "written by a client"));
 
-    Cli.assertSucceeds("import", configOption, progressOption, file);
+    Cli.Result refusal = Cli.run("import", configOption, progressOption, file);
+    assertThat(refusal.exitCode()).isOne();
+    assertThat(refusal.errorOutput()).contains("orders.jsonl:1 ", "--keep-deleted", "--restart");
+    assertThat(keys).filteredOn(key -> client.execute(Commands.exists(key))).hasSize(1);
+    Cli.assertSucceeds("import", configOption, progressOption, "--restart", file);
 
     assertThat(keys).allMatch(key -> client.execute(Commands.exists(key)));
   }
@@ -455,17 +459,24 @@ class RestoreCompletenessTest {
                         .formatted(number == 20 ? 0 : number, number))
                 .toList());
     List<Object> arguments =
-        List.of("import", configOption, "--progress-directory=" + backups, "--overwrite", file);
+        List.of(
+            "import",
+            configOption,
+            "--progress-directory=" + backups,
+            "--overwrite",
+            "--keep-deleted",
+            file);
     interruptImport(arguments, "--rate=10", "order:60");
     IntStream.range(0, 15).forEach(number -> client.execute(Commands.delete("order:" + number)));
     client.execute(Commands.set("order:25", "-1"));
-    interruptImport(arguments, "--rate=1", "order:2");
+    interruptImport(arguments, "--rate=10", "order:90");
 
     Cli.assertSucceeds(arguments.toArray());
 
     assertThat(client.execute(Commands.increment("order:25", 0))).isEqualTo(-1);
-    assertThat(client.execute(Commands.increment("order:0", 0))).isEqualTo(20);
-    assertThat(client.execute(Commands.increment("order:14", 0))).isEqualTo(14);
+    assertThat(IntStream.range(0, 15))
+        .noneMatch(number -> client.execute(Commands.exists("order:" + number)));
+    assertThat(client.execute(Commands.increment("order:199", 0))).isEqualTo(199);
   }
 
   @Test
@@ -492,10 +503,39 @@ class RestoreCompletenessTest {
     }
 
     assertThat(client.execute(Commands.getFields("order")).size()).isIn(0, 100);
-    Cli.assertSucceeds("import", configOption, "--progress-directory=" + backups, file);
+    Cli.assertSucceeds(
+        "import", configOption, "--progress-directory=" + backups, "--restart", file);
     assertThat(client.execute(Commands.getFields("order")).size()).isEqualTo(100);
     // An existing key fails another condition than a truncated temporary key, and is no error.
     Cli.assertSucceeds("import", configOption, "--progress-directory=" + backups, file);
+  }
+
+  @Test
+  void anImportFailsIfAForcedRecoveryHasLostWholeRecords() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    List<String> keys = IntStream.range(0, 300).mapToObj(number -> "order:" + number).toList();
+    Path file =
+        Files.write(
+            clusters.createDirectory().resolve("orders.jsonl"),
+            keys.stream()
+                .map("{\"kind\":\"set\",\"key\":\"%s\",\"value\":\"1\"}"::formatted)
+                .toList());
+    String progressOption = "--progress-directory=" + backups;
+    MemberName survivor = findFollower(GROUP);
+    cluster.kill(List.of(survivor));
+
+    try (Cli command = Cli.start("import", configOption, progressOption, "--rate=30", file)) {
+      Conditions.waitUntil("the first records", () -> client.execute(Commands.exists(keys.get(9))));
+      forceRecovery(GROUP, survivor);
+      Cli.Result result = command.waitForExit();
+      assertThat(result.exitCode()).as(result.toString()).isOne();
+      assertThat(result.errorOutput()).contains("group 0 was force-recovered");
+    }
+
+    assertThat(Cli.run("import", configOption, progressOption, "--keep-deleted", file).exitCode())
+        .isOne();
+    Cli.assertSucceeds("import", configOption, progressOption, "--restart", file);
+    assertThat(keys).allMatch(key -> client.execute(Commands.exists(key)));
   }
 
   @Test

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * ...}}.
  */
 public final class ChangeJson {
+  /** Is true in each line of an exported hash except its last. */
+  static final String MORE_PROPERTY = "more";
+
   private ChangeJson() {}
 
   /** Returns the line of the change at {@code changeIndex} of {@code transaction}. */
@@ -32,10 +35,12 @@ public final class ChangeJson {
     return line;
   }
 
-  public static JsonObject encodeCursor(String cursor) {
+  /** {@code changeCount} lets a reader detect that it has missed lines of this run. */
+  public static JsonObject encodeCursor(String cursor, long changeCount) {
     JsonObject line = new JsonObject();
     line.addProperty("kind", "cursor");
     line.addProperty("cursor", cursor);
+    line.addProperty("count", changeCount);
     return line;
   }
 

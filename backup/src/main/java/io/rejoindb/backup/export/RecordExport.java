@@ -122,16 +122,9 @@ public record RecordExport(
     try (RestoredStore store = RestoredStore.open(point, group, directory.resolve(WORK_DIRECTORY));
         FileOutputStream output = new FileOutputStream(file.toFile());
         Writer lines = new BufferedWriter(new OutputStreamWriter(output, UTF_8))) {
-      store.scanRecords(
-          selection.getSlots(),
-          selection.getPrefixBytes(),
-          write -> {
-            try {
-              lines.append(ChangeJson.encodeChange(write).toString()).append('\n');
-            } catch (IOException failure) {
-              throw new UncheckedIOException(failure);
-            }
-          });
+      RecordPrinter printer = new RecordPrinter(lines);
+      store.scanRecords(selection.getSlots(), selection.getPrefixBytes(), printer::addPart);
+      printer.writeLastLine();
       lines.flush();
       output.getChannel().force(false);
     }

@@ -3,10 +3,13 @@ package io.rejoindb.backup.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.feed.Change;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +27,19 @@ import java.util.concurrent.TimeUnit;
 public final class RecordImport {
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record ValidFile(Path path, long checksum, long lineCount) {}
+  private static final String RESTART_REMEDY = "pass --restart to write every line again";
+
+  /** What to do with the saved progress of an interrupted import. */
+  public enum Resumption {
+    /** Continues if the keys of all finished lines exist, and otherwise refuses. */
+    CHECK_KEYS,
+    /** Continues, and does not write the deleted keys again. */
+    KEEP_DELETED,
+    /** Starts from the first line. */
+    RESTART
+  }
+
+  private record ValidFile(Path path, long checksum, long lineCount, SlotSet slots) {}
 
   private record Input(Path file, long lineCount, Path progressFile) {}
 
@@ -48,62 +63,89 @@ public final class RecordImport {
    * Imports {@code paths} in order, each a file or the directory of an export, whose files share no
    * key. It writes nothing if one is invalid.
    */
-  public WriteCounts importFiles(List<Path> paths) throws IOException {
+  public WriteCounts importFiles(List<Path> paths, Resumption resumption) throws IOException {
     List<List<ValidFile>> filesByPath = new ArrayList<>();
     for (Path path : paths) {
       filesByPath.add(validatePath(path));
     }
-    List<List<Input>> inputsByPath = createInputs(filesByPath);
-    discardProgressAfterUnfinishedPath(inputsByPath);
+    List<ValidFile> allFiles = filesByPath.stream().flatMap(List::stream).toList();
+    UUID importId = deriveImportId(allFiles);
+    List<List<Input>> inputsByPath = createInputs(importId, filesByPath);
     List<Input> allInputs = inputsByPath.stream().flatMap(List::stream).toList();
-    List<FinishedLines> finishedLines =
-        Parallel.map(
-            allInputs,
-            options.parallelism(),
-            input -> FinishedLines.checkKeys(client, input.file(), countDoneLines(input)));
+    Path historiesFile = getProgressFile(importId);
+    if (resumption == Resumption.RESTART) {
+      deleteProgress(allInputs, historiesFile);
+    }
+    discardProgressAfterUnfinishedPath(inputsByPath);
+    SlotSet slots = allFiles.stream().map(ValidFile::slots).reduce(SlotSet.EMPTY, SlotSet::union);
+    GroupHistories histories = recordHistories(historiesFile, slots);
+    if (resumption == Resumption.CHECK_KEYS) {
+      var _ = Parallel.map(allInputs, options.parallelism(), this::checkFinishedLines);
+    }
     List<WriteCounts> counts = new ArrayList<>();
-    if (options.overwrites()) {
-      FinishedLines.clearReplacedLines(finishedLines);
-    }
-    int startIndex = 0;
-    for (List<Input> inputs : inputsByPath) {
-      List<FinishedLines> lines = finishedLines.subList(startIndex, startIndex + inputs.size());
-      counts.addAll(Parallel.map(lines, options.parallelism(), this::importMissingRecords));
-      startIndex += inputs.size();
-    }
     for (List<Input> inputs : inputsByPath) {
       counts.addAll(Parallel.map(inputs, options.parallelism(), this::importRemainingLines));
     }
-    for (Input input : allInputs) {
-      Files.deleteIfExists(input.progressFile());
-    }
+    histories.checkUnchanged(GroupHistories.fetchHistories(client, slots), RESTART_REMEDY);
+    deleteProgress(allInputs, historiesFile);
     return WriteCounts.sum(counts);
   }
 
+  /** Returns the present histories, after comparing them with those of an interrupted run. */
+  private GroupHistories recordHistories(Path file, SlotSet slots) throws IOException {
+    GroupHistories histories = GroupHistories.fetchHistories(client, slots);
+    if (Files.exists(file)) {
+      try {
+        Json.parse(TextFiles.readText(file), GroupHistories.class)
+            .checkUnchanged(histories, RESTART_REMEDY);
+      } catch (IllegalArgumentException invalid) {
+        throw new ConfigException(file + " is damaged; " + RESTART_REMEDY, invalid);
+      }
+    }
+    TextFiles.replaceFile(file, Json.format(histories) + "\n", TextFiles.OWNER_ONLY);
+    return histories;
+  }
+
+  private Input checkFinishedLines(Input input) {
+    new FinishedLines(input.file(), readProgress(input.progressFile())).checkKeysExist(client);
+    return input;
+  }
+
+  private static void deleteProgress(List<Input> inputs, Path historiesFile) throws IOException {
+    for (Input input : inputs) {
+      Files.deleteIfExists(input.progressFile());
+    }
+    Files.deleteIfExists(historiesFile);
+  }
+
   /**
-   * The name of a progress file changes with the cluster, the mode, the index of the argument, and
-   * the name and content of every file, so only the same import resumes.
+   * The id changes with the cluster, the mode, and the name and content of every file, so only the
+   * same import resumes.
    */
-  private List<List<Input>> createInputs(List<List<ValidFile>> filesByPath) {
+  private UUID deriveImportId(List<ValidFile> files) {
+    return deriveId(
+        clusterId,
+        options.overwrites(),
+        files.stream()
+            .map(file -> List.of(file.path().toAbsolutePath().normalize(), file.checksum()))
+            .toList());
+  }
+
+  private List<List<Input>> createInputs(UUID importId, List<List<ValidFile>> filesByPath) {
     List<List<Input>> inputsByPath = new ArrayList<>();
-    UUID importId =
-        deriveId(
-            clusterId,
-            options.overwrites(),
-            filesByPath.stream()
-                .flatMap(List::stream)
-                .map(file -> List.of(file.path().toAbsolutePath().normalize(), file.checksum()))
-                .toList());
     for (List<ValidFile> files : filesByPath) {
       List<Input> inputs = new ArrayList<>();
       for (ValidFile file : files) {
         UUID inputId = deriveId(importId, inputsByPath.size(), inputs.size());
-        Path progressFile = progressDirectory.resolve("rejoindb-import-" + inputId + ".progress");
-        inputs.add(new Input(file.path(), file.lineCount(), progressFile));
+        inputs.add(new Input(file.path(), file.lineCount(), getProgressFile(inputId)));
       }
       inputsByPath.add(inputs);
     }
     return inputsByPath;
+  }
+
+  private Path getProgressFile(UUID id) {
+    return progressDirectory.resolve("rejoindb-import-" + id + ".progress");
   }
 
   private static UUID deriveId(Object... components) {
@@ -146,8 +188,9 @@ public final class RecordImport {
       throw new ConfigException(file + ": no such regular file");
     }
     try (RecordParser parser = new RecordParser(file)) {
-      while (parser.readPart() != null) {
-        // Reading a part validates it.
+      BitSet slots = new BitSet();
+      for (Change.Write part; (part = parser.readPart()) != null; ) {
+        slots.set(HashSlots.computeSlot(part.key()));
       }
       long checksum = ExportManifest.computeChecksum(file);
       if (checksum != expectedChecksum.orElse(checksum)) {
@@ -155,39 +198,7 @@ public final class RecordImport {
             file
                 + " has changed since the export; if that is intended, pass the files instead of their directory");
       }
-      return new ValidFile(file, checksum, parser.getLineNumber());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  /** Writes again the records of the finished lines whose keys no longer exist. */
-  private WriteCounts importMissingRecords(FinishedLines lines) {
-    int doneLineCount = lines.lineCount();
-    BitSet missingLines = lines.missingLines();
-    options
-        .progress()
-        .accept(
-            "Importing %s from line %d".formatted(lines.file(), doneLineCount + 1)
-                + (missingLines.isEmpty()
-                    ? ""
-                    : ", and %d earlier records whose keys no longer exist"
-                        .formatted(missingLines.cardinality())));
-    // A client may create a missing key at any time, and a finished line must not replace that.
-    RecordWriter writer = new RecordWriter(client, options.withoutOverwriting());
-    try (RecordParser parser = new RecordParser(lines.file())) {
-      boolean isMissing = false;
-      for (Change.Write part;
-          !missingLines.isEmpty()
-              && (part = parser.readPart()) != null
-              && parser.getLineNumber() <= doneLineCount; ) {
-        isMissing =
-            part.baseKey() == null ? missingLines.get((int) parser.getLineNumber()) : isMissing;
-        if (isMissing) {
-          writer.addPart(part);
-        }
-      }
-      return writer.flush();
+      return new ValidFile(file, checksum, parser.getLineNumber(), SlotSet.ofBits(slots));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -195,7 +206,10 @@ public final class RecordImport {
 
   private WriteCounts importRemainingLines(Input input) {
     Path progressFile = input.progressFile();
-    int doneLineCount = countDoneLines(input);
+    long doneLineCount = readProgress(progressFile);
+    options
+        .progress()
+        .accept("Importing %s from line %d".formatted(input.file(), doneLineCount + 1));
     RecordWriter writer = new RecordWriter(client, options);
     try (RecordParser parser = new RecordParser(input.file())) {
       Change.Write part = parser.readPart();
@@ -215,18 +229,13 @@ public final class RecordImport {
     }
   }
 
-  private static int countDoneLines(Input input) {
-    return Math.clamp(readProgress(input.progressFile()), 0, Integer.MAX_VALUE - 1);
-  }
-
   private static long readProgress(Path progressFile) {
     try {
       return Files.exists(progressFile)
           ? Long.parseLong(TextFiles.readText(progressFile).strip())
           : 0;
     } catch (NumberFormatException invalid) {
-      throw new ConfigException(
-          progressFile + " is damaged; delete it to start from the first line", invalid);
+      throw new ConfigException(progressFile + " is damaged; " + RESTART_REMEDY, invalid);
     }
   }
 

@@ -42,7 +42,8 @@ final class RecordParser implements AutoCloseable {
           "fields",
           "base64_fields",
           "base",
-          "removed");
+          "removed",
+          ChangeJson.MORE_PROPERTY);
 
   private static final Pattern EXPIRY = Pattern.compile("0|[0-9]{12,19}");
 
@@ -54,6 +55,7 @@ final class RecordParser implements AutoCloseable {
   private long lineNumber;
   private byte @Nullable [] previousHashKey;
   private long previousExpiryTime;
+  private boolean expectsContinuation;
 
   RecordParser(Path file) throws IOException {
     this.file = file;
@@ -100,6 +102,13 @@ final class RecordParser implements AutoCloseable {
         throw new ConfigException(file + ":" + lineNumber + ": " + invalid.getMessage(), invalid);
       }
     }
+    if (expectsContinuation) {
+      throw new ConfigException(
+          file
+              + ":"
+              + lineNumber
+              + ": the file ends within a hash, whose last line has more: true");
+    }
     return null;
   }
 
@@ -120,6 +129,14 @@ final class RecordParser implements AutoCloseable {
     checkInput(EXPIRY.matcher(expiry).matches(), "expiry must be an integer of Unix milliseconds");
     long expiryTime = Long.parseLong(expiry);
     String kind = json.get("kind") instanceof JsonPrimitive text ? text.getAsString() : "";
+    checkInput(
+        !expectsContinuation || kind.equals("hpatch"),
+        "expected an hpatch, because the previous line has more: true");
+    JsonElement more =
+        requireNonNullElse(json.get(ChangeJson.MORE_PROPERTY), new JsonPrimitive(false));
+    checkInput(
+        more instanceof JsonPrimitive flag && flag.isBoolean(), "more must be true or false");
+    expectsContinuation = more.getAsBoolean();
     if (kind.equals("set")) {
       checkInput(!json.has("fields") && !json.has("base64_fields"), "kind set has no fields");
       return Change.StringWrite.ofValue(

@@ -42,8 +42,12 @@ public record RecordRestore(
       // No group is written unless all can be. The work directory may lack room to keep them open.
       var _ = Parallel.map(groups, options.parallelism(), group -> checkGroup(point, group));
     }
-    return WriteCounts.sum(
-        Parallel.map(groups, options.parallelism(), group -> restoreGroup(point, group)));
+    SlotSet slots = selection.getSlots().intersect(point.findSlots(groups));
+    GroupHistories histories = GroupHistories.fetchHistories(client, slots);
+    List<WriteCounts> counts =
+        Parallel.map(groups, options.parallelism(), group -> restoreGroup(point, group));
+    histories.checkUnchanged(GroupHistories.fetchHistories(client, slots), "run the command again");
+    return WriteCounts.sum(counts);
   }
 
   private GroupId checkGroup(RestorePoint point, GroupId group) {

@@ -53,11 +53,7 @@ public final class RecordWriter {
    *     recordsPerSecond}
    */
   public record Options(
-      boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {
-    Options withoutOverwriting() {
-      return new Options(false, recordsPerSecond, parallelism, progress);
-    }
-  }
+      boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {}
 
   private record PendingCall(
       CompletableFuture<Reply> reply,

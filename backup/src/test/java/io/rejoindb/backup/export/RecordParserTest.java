@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.feed.HashField;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,34 @@ class RecordParserTest {
     }
   }
 
+  @Test
+  void refusesAnExportedHashThatLacksItsLastLine() throws IOException {
+    byte[] key = {'h'};
+    List<HashField> fields = List.of(new HashField(key, key));
+    StringWriter text = new StringWriter();
+    RecordPrinter printer = new RecordPrinter(text);
+    printer.addPart(new Change.HashWrite(key, 1, 0, null, fields, List.of()));
+    printer.addPart(new Change.HashWrite(key, 1, 0, key, fields, List.of()));
+    printer.writeLastLine();
+    String firstLine = text.toString().lines().findFirst().orElseThrow() + "\n";
+
+    assertThat(countParts(text.toString())).isEqualTo(2);
+    assertThatThrownBy(() -> countParts(firstLine)).hasMessageContaining("ends within a hash");
+    assertThatThrownBy(() -> countParts(firstLine + text))
+        .hasMessageContaining(":2: expected an hpatch");
+  }
+
+  private int countParts(String text) throws IOException {
+    try (RecordParser parser =
+        new RecordParser(Files.writeString(directory.resolve("input"), text))) {
+      int partCount = 0;
+      while (parser.readPart() != null) {
+        partCount++;
+      }
+      return partCount;
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -64,6 +95,7 @@ class RecordParserTest {
           {"kind":"set","key":"a","value":{"base64":"","base64":"MQ=="}} | repeated property "base64"
           {"kind":"hash","key":"a","fields":{"key":"1","f":"1","f":"2"}} | repeated property "f"
           {"kind":"hash","key":"a","fields":{"f":"1"},"base64_fields":{"Zg==":"2"}} | base64_fields repeats a field's name as "Zg=="
+          {"kind":"hash","key":"a","fields":{"f":"1"},"more":1} | more must be true or false
           {"kind":"hash","key":"a","fields":{}} | a hash needs a field
           {"kind":"hpatch","key":"a","base":"a","fields":{"f":"1"}} | must continue the hash
           {"kind":"hpatch","key":"h","base":"h","expiry":1799412000000} | must have the expiry of its hash, 0

@@ -1,10 +1,12 @@
 package io.rejoindb.cli.backup;
 
 import io.rejoindb.backup.export.RecordImport;
+import io.rejoindb.backup.export.RecordImport.Resumption;
 import io.rejoindb.backup.export.WriteCounts;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +35,15 @@ public final class ImportCommand implements Callable<Integer> {
           "Where to record the progress until the import is complete (default: the current directory).")
   Path progressDirectory = Path.of(".");
 
+  @Option(names = "--restart", description = "Discard the progress of an interrupted import.")
+  boolean restarts;
+
+  @Option(
+      names = "--keep-deleted",
+      description =
+          "Resume although keys that were imported no longer exist, and leave them deleted.")
+  boolean keepsDeleted;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
@@ -41,6 +52,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Resumption resumption = selectResumption();
     ClusterConfig config = write.cluster.configOption.loadConfig();
     try (RejoinClient client = write.connect(config)) {
       WriteCounts counts =
@@ -49,9 +61,19 @@ public final class ImportCommand implements Callable<Integer> {
                   config.getClusterId(),
                   progressDirectory,
                   write.createOptions(report::printProgress))
-              .importFiles(paths);
+              .importFiles(paths, resumption);
       report.printReport(counts, counts.toText());
       return 0;
     }
+  }
+
+  private Resumption selectResumption() {
+    if (restarts && keepsDeleted) {
+      throw new ConfigException("--restart and --keep-deleted exclude each other");
+    }
+    if (restarts) {
+      return Resumption.RESTART;
+    }
+    return keepsDeleted ? Resumption.KEEP_DELETED : Resumption.CHECK_KEYS;
   }
 }

@@ -39,8 +39,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ChangesCommand implements Callable<Integer> {
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(200);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration READ_POLL_INTERVAL = Duration.ofMillis(10);
 
   @Spec CommandSpec spec;
   @Mixin ConfigOption configOption;
@@ -60,7 +58,7 @@ public final class ChangesCommand implements Callable<Integer> {
       names = "--cursor-file",
       paramLabel = "FILE",
       description =
-          "Resume from this file if it exists, and save in it how far the output has been read. After a kill, the last lines may repeat.")
+          "Resume from this file if it exists. If the output is a regular file, save in it how far that is synced; any other output needs --print-cursor. After a kill, the last lines may repeat.")
   @Nullable Path cursorFile;
 
   @Option(
@@ -81,10 +79,10 @@ public final class ChangesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = configOption.loadConfig();
+    ChangeOutput output =
+        new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor, cursorFile);
     client = createClient(config);
     try {
-      ChangeOutput output =
-          new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor, cursorFile);
       feed = openFeed(client, output);
       printChanges(config, output);
       return 0;
@@ -128,8 +126,9 @@ public final class ChangesCommand implements Callable<Integer> {
     try {
       String[] lines = TextFiles.readText(cursorFile, Integer.MAX_VALUE).strip().split("\n", -1);
       ChangeFeed resumed = client.resumeFeed(lines[0]);
+      // Release 0.2.0 saved the lines that a pipe had not delivered after the cursor.
       for (int index = 1; index < lines.length; index++) {
-        output.writeLine(lines[index]);
+        output.writeChangeLine(lines[index]);
       }
       return resumed;
     } catch (IllegalArgumentException damaged) {
@@ -143,44 +142,13 @@ public final class ChangesCommand implements Callable<Integer> {
     output.writeChanges(List.of(), feed.getCursor());
     for (long saveNanos = startNanos; !exitsWhenCurrent || !feed.hasReached(startNanos); ) {
       if (System.nanoTime() - saveNanos >= 0) {
-        saveCursor(output);
+        output.saveCursor();
         saveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
       }
-      ChangeFeed polledFeed = feed; // pollFeed may replace it.
-      long previousEndedCount = polledFeed.getEndedStreamCount();
       List<FeedTransaction> transactions = pollFeed(config);
       output.writeChanges(transactions, feed.getCursor());
-      if (polledFeed.getEndedStreamCount() > previousEndedCount) {
-        // The removal of the emptied group invalidates every earlier cursor.
-        output.forceCheckpoint();
-        saveCursor(output);
-      }
     }
-    if (cursorFile != null && !printsCursor) {
-      waitForConsumer(output);
-    }
-    output.finishOutput();
-    saveCursor(output);
-  }
-
-  /** Ends after a timeout too, since a consumer may have exited, or read only after the exit. */
-  private void waitForConsumer(ChangeOutput output) throws IOException, InterruptedException {
-    int previousBytes = 0;
-    long deadlineNanos = 0;
-    for (int unreadBytes; (unreadBytes = output.countUnreadBytes()) > 0; ) {
-      if (unreadBytes != previousBytes) {
-        previousBytes = unreadBytes;
-        deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
-      } else if (System.nanoTime() - deadlineNanos > 0) {
-        spec.commandLine()
-            .getErr()
-            .printf(
-                "rejoindb: %d bytes of output are unread; the next run repeats them%n",
-                unreadBytes);
-        return;
-      }
-      Thread.sleep(READ_POLL_INTERVAL);
-    }
+    output.saveCursor();
   }
 
   private List<FeedTransaction> pollFeed(ClusterConfig config) throws InterruptedException {
@@ -213,12 +181,5 @@ public final class ChangesCommand implements Callable<Integer> {
 
   private void printFailure(RejoinException failure) {
     spec.commandLine().getErr().println("rejoindb: " + failure.getMessage());
-  }
-
-  private void saveCursor(ChangeOutput output) throws IOException {
-    String cursor = output.takeDeliveredCursor();
-    if (cursor != null && cursorFile != null && !printsCursor) {
-      TextFiles.replaceFile(cursorFile, cursor + "\n", "rw-------");
-    }
   }
 }

@@ -18,12 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code changes --cursor-file} with output to a pipe that is not read. */
-class IdlePipeTest {
+/** {@code changes --cursor-file} with output to a file and to a pipe. */
+class CursorFileTest {
   @RegisterExtension final Clusters clusters = new Clusters();
 
   /** After the pause, one poll passes the moves and the write, and the cursor then stays. */
@@ -39,7 +41,8 @@ class IdlePipeTest {
     if (isInitiallyEmpty) {
       moveSlots(configOption, 0);
     }
-    Process changes = startWithPipe(List.of("changes", configOption, cursorOption));
+    Path output = cursorFile.resolveSibling("output");
+    Process changes = startCommand(List.of("changes", configOption, cursorOption), output);
     Conditions.waitUntil("the first cursor", () -> Files.exists(cursorFile));
 
     Signal.STOP.sendTo(changes);
@@ -56,16 +59,39 @@ class IdlePipeTest {
     changes.destroyForcibly().waitFor();
     Cli.assertSucceeds("remove-group", configOption, "--group=1");
     cluster.kill(cluster.getLayout().getMembers(new GroupId(1)));
-    assertThat(Cli.assertSucceeds("changes", configOption, cursorOption, "--until-current"))
-        .containsOnlyOnce("unread value");
+    String resumedOutput =
+        Cli.assertSucceeds("changes", configOption, cursorOption, "--until-current");
+    assertThat(Files.readString(output) + resumedOutput).containsOnlyOnce("unread value");
     assertThat(cursorFile).content().hasLineCount(1);
   }
 
-  private Process startWithPipe(List<String> arguments) throws Exception {
-    Path pipe = clusters.createDirectory().resolve("pipe");
+  @Test
+  void commandRefusesAPipeAndPrintsTheLinesThatAnEarlierReleaseSaved() throws Exception {
+    LocalCluster cluster =
+        clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Map.of()));
+    Path cursorFile = clusters.createDirectory().resolve("cursor");
+    try (ChangeFeed feed = clusters.connect(cluster).openFeed(ChangeFeed.Start.NOW)) {
+      Files.writeString(cursorFile, feed.getCursor() + "\nundelivered line\n");
+    }
+    List<String> arguments =
+        List.of(
+            "changes",
+            "--config=" + cluster.getConfig().getFile(),
+            "--cursor-file=" + cursorFile,
+            "--until-current");
+    Path pipe = cursorFile.resolveSibling("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     clusters.closeLater(new RandomAccessFile(pipe.toFile(), "rw"));
-    Process process = Cli.getLauncher().startProcess(arguments, pipe, pipe.resolveSibling("error"));
+
+    assertThat(startCommand(arguments, pipe).waitFor()).isEqualTo(2);
+
+    assertThat(Cli.assertSucceeds(arguments.toArray())).isEqualTo("undelivered line\n");
+    assertThat(cursorFile).content().hasLineCount(1);
+  }
+
+  private Process startCommand(List<String> arguments, Path output) throws Exception {
+    Process process =
+        Cli.getLauncher().startProcess(arguments, output, output.resolveSibling("error"));
     clusters.closeLater(process::destroyForcibly);
     return process;
   }
