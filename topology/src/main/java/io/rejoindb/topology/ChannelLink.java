@@ -52,13 +52,8 @@ final class ChannelLink implements GossipLink {
   }
 
   @Override
-  public boolean isLayoutCompared() {
-    return protocol.isAtLeast(PeerProtocol.V2);
-  }
-
-  @Override
-  public boolean acceptsStoredClaims() {
-    return protocol.isAtLeast(PeerProtocol.V3);
+  public PeerProtocol getProtocol() {
+    return protocol;
   }
 
   @Override

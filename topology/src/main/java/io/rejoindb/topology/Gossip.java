@@ -4,19 +4,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
-import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class Gossip implements OutsideWatermarks {
   private final Topology topology;
   private final ClusterDimensions dimensions;
-  private final Consumer<ConfigException> mismatchHandler;
   private final PeerConnector connector;
   private final EventLoop coreLoop;
   private final GossipTraffic traffic = new GossipTraffic();
@@ -42,18 +37,14 @@ public final class Gossip implements OutsideWatermarks {
    *
    * @param statusSupplier called on the core thread; returns null unless a core runs on this
    *     member's own volume
-   * @param mismatchHandler is told of a group that the layout lacks. A peer on protocol 1 does not
-   *     compare layouts in the handshake.
    */
   public Gossip(
       Topology topology,
       PeerConnector connector,
       EventLoop coreLoop,
-      Supplier<@Nullable ReplicaStatus> statusSupplier,
-      Consumer<ConfigException> mismatchHandler) {
+      Supplier<@Nullable ReplicaStatus> statusSupplier) {
     this.topology = topology;
     this.dimensions = topology.getLayout().getDimensions();
-    this.mismatchHandler = mismatchHandler;
     this.connector = connector;
     this.coreLoop = coreLoop;
     this.agent =
@@ -122,26 +113,6 @@ public final class Gossip implements OutsideWatermarks {
     }
   }
 
-  /** Returns the group count of a replica on peer protocol 1, which is the length of its digest. */
-  public CompletableFuture<Integer> fetchGroupCount(MemberAddress member) {
-    return connector
-        .connect(Purpose.GOSSIP, member.name(), member.address())
-        .thenCompose(channel -> {
-          CompletableFuture<Integer> groupCount = new CompletableFuture<>();
-          GossipLink link = createLink(channel);
-          link.addCloseListener(
-              () -> groupCount.completeExceptionally(new IOException(member + " sent no digest")));
-          link.setReceiver((_, message) -> {
-            if (message instanceof GossipMessage.Digest digest) {
-              groupCount.complete(digest.viewIds().length);
-              link.close();
-            }
-          });
-          link.send(new GossipMessage.Digest(new int[dimensions.groupCount()]));
-          return groupCount;
-        });
-  }
-
   public GossipTraffic getTraffic() {
     return traffic;
   }
@@ -181,10 +152,6 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   private final class Host implements GossipHost {
-    @Override
-    public void onUnknownGroup(GroupId group) {
-      mismatchHandler.accept(dimensions.createMismatch("the cluster has a group " + group));
-    }
 
     @Override
     public long getNanos() {

@@ -19,7 +19,7 @@ import java.util.List;
 
 /**
  * The wire format of gossip: a version byte, a type byte and the message's fields. Only views with
- * claims need version 3, and no slot moves before every process is upgraded.
+ * claims need version 3.
  */
 public final class GossipCodec {
   private static final int BASE_VERSION = 2;

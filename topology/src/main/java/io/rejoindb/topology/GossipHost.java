@@ -1,7 +1,6 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -22,7 +21,4 @@ public interface GossipHost {
   default long getNanos() {
     return 0;
   }
-
-  /** A leader has published a view of {@code group}, which this process's layout lacks. */
-  default void onUnknownGroup(GroupId group) {}
 }

@@ -1,5 +1,6 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.consensus.codec.PeerProtocol;
 import java.util.function.BiConsumer;
 
 /** One end of an ordered connection between two agents. */
@@ -9,14 +10,9 @@ public interface GossipLink {
 
   void addCloseListener(Runnable listener);
 
-  /** Returns whether the handshake compared the two ends' initial layouts. */
-  default boolean isLayoutCompared() {
-    return true;
-  }
-
-  /** Returns whether the other end can decode {@link GossipMessage.Claims}. */
-  default boolean acceptsStoredClaims() {
-    return true;
+  /** Returns the version that decides which messages the other end can decode. */
+  default PeerProtocol getProtocol() {
+    return PeerProtocol.LATEST;
   }
 
   /** Returns false while the send buffer is full. */

@@ -19,7 +19,7 @@ public sealed interface GossipMessage {
   /** Views to merge. */
   record Views(List<GroupView> views) implements GossipMessage {}
 
-  /** The stored claims of one group, from peer protocol 3 on. */
+  /** The stored claims of one group. */
   record Claims(StoredClaims entry) implements GossipMessage {}
 
   /** Watermarks to keep, or the answer to a {@link WatermarkRequest}. */

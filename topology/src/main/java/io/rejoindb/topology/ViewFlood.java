@@ -81,9 +81,7 @@ final class ViewFlood {
 
   /** Sends the views that differ from {@code digest} over {@code link}, and then every change. */
   void receiveDigest(GossipLink link, Digest digest) {
-    if (link.isLayoutCompared()) {
-      topology.raiseGroupIdLimit(digest.viewIds().length);
-    }
+    topology.raiseGroupIdLimit(digest.viewIds().length);
     int[] viewIds = Arrays.copyOf(digest.viewIds(), topology.getViewIds().length);
     RemoteState remote = new RemoteState(viewIds);
     topology.listStoredClaims().forEach(entry -> remote.pendingClaims.put(entry.group(), entry));
@@ -95,10 +93,7 @@ final class ViewFlood {
   void receiveViews(GossipLink link, List<GroupView> views) {
     RemoteState remote = remoteStates.get(link);
     for (GroupView view : views) {
-      if (view.group().value() >= topology.getLayout().getGroupIdLimit()
-          && !link.isLayoutCompared()) {
-        host.onUnknownGroup(view.group());
-      } else if (remote != null && view.group().value() < ClusterLayout.SLOT_COUNT) {
+      if (remote != null && view.group().value() < ClusterLayout.SLOT_COUNT) {
         remote.recordView(view);
         mergeView(view);
       }
@@ -159,7 +154,7 @@ final class ViewFlood {
   private void sendStoredClaims(GossipLink link, RemoteState remote) {
     while (!remote.pendingClaims.isEmpty() && link.isWritable()) {
       StoredClaims entry = remote.pendingClaims.pollFirstEntry().getValue();
-      if (link.acceptsStoredClaims() && topology.isNewerThanView(entry)) {
+      if (topology.isNewerThanView(entry)) {
         link.send(new Claims(entry));
       }
     }

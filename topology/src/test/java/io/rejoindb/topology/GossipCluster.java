@@ -18,7 +18,6 @@ import io.netty.channel.local.LocalChannel;
 import io.netty.channel.local.LocalIoHandler;
 import io.netty.channel.local.LocalServerChannel;
 import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
@@ -107,7 +106,6 @@ final class GossipCluster implements AutoCloseable {
     final MemberName name;
     final Topology topology;
     final Gossip gossip;
-    final CompletableFuture<ConfigException> layoutMismatch = new CompletableFuture<>();
     volatile long receivedByteCount;
 
     private final ChannelGroup channels = new DefaultChannelGroup(loop);
@@ -119,7 +117,7 @@ final class GossipCluster implements AutoCloseable {
       topology =
           new Topology(
               configuredLayout, name, getAddress(name), other -> Optional.of(getAddress(other)));
-      gossip = new Gossip(topology, this, loop, () -> status, layoutMismatch::complete);
+      gossip = new Gossip(topology, this, loop, () -> status);
       channels.add(
           new ServerBootstrap()
               .group(loop)

@@ -3,8 +3,6 @@ package io.rejoindb.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -49,26 +47,6 @@ class GossipTest {
       await().until(() -> restarted.topology.findOwnLeader() != null);
       assertThat(restarted.topology.findOwnLeader().name().value()).isEqualTo("orders-2-4");
       assertThat(getLeaderName(restarted, new GroupId(1))).isEqualTo("orders-1-3");
-    }
-  }
-
-  @Test
-  void reportsAGroupThatTheLayoutLacksOnlyOnTheMisconfiguredProcess() {
-    try (GossipCluster cluster = new GossipCluster(2)) {
-      cluster.protocol = PeerProtocol.V1;
-      cluster.startAll();
-      electLeader(cluster, "orders-1-3", 2);
-      cluster.getMember("orders-0-1").stop();
-
-      Member misconfigured =
-          cluster.listen(new MemberName("orders-0-1"), new ClusterLayout("orders", 1, 5, 0));
-      misconfigured.gossip.start();
-
-      await().until(misconfigured.layoutMismatch::isDone);
-      assertThat(misconfigured.layoutMismatch.join()).hasMessageContaining("has a group 1");
-      assertThat(cluster.getMembers())
-          .filteredOn(member -> member.layoutMismatch.isDone())
-          .containsExactly(misconfigured);
     }
   }
 

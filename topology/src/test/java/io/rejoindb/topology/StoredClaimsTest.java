@@ -8,7 +8,6 @@ import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Term;
@@ -136,18 +135,6 @@ class StoredClaimsTest {
     topology.mergeStoredClaims(new StoredClaims(CLAIM.owner(), outdated.version() + 1, List.of()));
     topology.mergeStoredClaims(outdated);
 
-    assertThat(topology.listOwnerHints()).isEmpty();
-  }
-
-  @Test
-  void sendsNoStoredClaimsToAnEarlierBuild() {
-    cluster.protocol = PeerProtocol.V2;
-    startMembers();
-
-    cluster.getMember(VOLUME_OWNER).startLeading(1, 1);
-
-    Topology topology = cluster.getMember(RETURNED_MEMBER).topology;
-    await().until(() -> topology.findView(new GroupId(2)) != null);
     assertThat(topology.listOwnerHints()).isEmpty();
   }
 

@@ -8,7 +8,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.AttributeKey;
-import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
@@ -138,13 +137,10 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             .findFirst()
             .orElseThrow(() -> new HandshakeException(Rejection.INVALID_PROOF))
             .getKey();
-    ClusterDimensions remoteDimensions = remote.hello().dimensions();
-    if (remoteDimensions != null && !remoteDimensions.equals(credentials.getDimensions())) {
+    if (!remote.hello().dimensions().equals(credentials.getDimensions())) {
       throw new HandshakeException(Rejection.OTHER_LAYOUT);
     }
-    // Before version 3, a dialing process presented no certificate.
-    if (remote.hello().maxProtocol().isAtLeast(PeerProtocol.V3)
-        && !remote.hello().purpose().isUsedByTools()
+    if (!remote.hello().purpose().isUsedByTools()
         && security.isPeerCertificateMissing(context.channel())) {
       throw new HandshakeException(Rejection.MISSING_CERTIFICATE);
     }

@@ -1,14 +1,11 @@
 package io.rejoindb.transport;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.buffer.ByteBuf;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The first frame in each direction.
@@ -16,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param recipient the name that the sender expects at the other end
  * @param nonce the sender's challenge, new for each connection
  * @param maxProtocol the highest version that the sender supports
- * @param dimensions those of the sender's configuration; null in version 1
+ * @param dimensions those of the sender's configuration
  */
 public record Hello(
     Purpose purpose,
@@ -25,17 +22,14 @@ public record Hello(
     MemberName recipient,
     UUID nonce,
     PeerProtocol maxProtocol,
-    @Nullable ClusterDimensions dimensions) {
-  /**
-   * The lowest version that the sender supports. Version 1 rejects any other value in this field,
-   * and ignores the bytes after the nonce, so {@code maxProtocol} is sent there.
-   */
-  static final int MIN_PROTOCOL_VERSION = 1;
+    ClusterDimensions dimensions) {
+  /** The version of the fields up to the nonce. Every release rejects any other value. */
+  static final int HEADER_VERSION = 1;
 
   private static final int MAGIC = 0x524A4442; // "RJDB"
 
   void encode(ByteBuf output) {
-    output.writeInt(MAGIC).writeShort(MIN_PROTOCOL_VERSION).writeByte(purpose.ordinal());
+    output.writeInt(MAGIC).writeShort(HEADER_VERSION).writeByte(purpose.ordinal());
     WireFields.writeName(output, sender.name());
     WireFields.writeName(output, recipient);
     WireFields.writeUuid(output, clusterId.value());
@@ -43,7 +37,7 @@ public record Hello(
     WireFields.writeAddress(output, sender.address());
     WireFields.writeUuid(output, nonce);
     output.writeShort(maxProtocol.getNumber());
-    output.writeInt(requireNonNull(dimensions).groupCount());
+    output.writeInt(dimensions.groupCount());
     output.writeByte(dimensions.groupSize()).writeByte(dimensions.witnessesPerGroup());
   }
 
@@ -57,7 +51,7 @@ public record Hello(
       if (frame.readInt() != MAGIC) {
         throw new HandshakeException(Rejection.MALFORMED_FRAME);
       }
-      if (frame.readUnsignedShort() != MIN_PROTOCOL_VERSION) {
+      if (frame.readUnsignedShort() != HEADER_VERSION) {
         throw new HandshakeException(Rejection.UNSUPPORTED_VERSION);
       }
       Purpose purpose = WireFields.readEnum(frame, Purpose.values());
@@ -67,15 +61,14 @@ public record Hello(
       ProcessInfo sender =
           new ProcessInfo(senderName, WireFields.readUuid(frame), WireFields.readAddress(frame));
       UUID nonce = WireFields.readUuid(frame);
+      int maxVersion = frame.isReadable() ? frame.readUnsignedShort() : HEADER_VERSION;
+      if (maxVersion < PeerProtocol.EARLIEST.getNumber()) {
+        throw new HandshakeException(Rejection.UNSUPPORTED_VERSION);
+      }
       PeerProtocol maxProtocol =
-          frame.isReadable()
-              ? PeerProtocol.fromNumber(
-                  Math.min(frame.readUnsignedShort(), PeerProtocol.LATEST.getNumber()))
-              : PeerProtocol.V1;
+          PeerProtocol.fromNumber(Math.min(maxVersion, PeerProtocol.LATEST.getNumber()));
       ClusterDimensions dimensions =
-          maxProtocol.isAtLeast(PeerProtocol.V2)
-              ? new ClusterDimensions(frame.readInt(), frame.readByte(), frame.readByte())
-              : null;
+          new ClusterDimensions(frame.readInt(), frame.readByte(), frame.readByte());
       return new Hello(purpose, clusterId, sender, recipient, nonce, maxProtocol, dimensions);
     } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
       throw new HandshakeException(Rejection.MALFORMED_FRAME);

@@ -8,18 +8,15 @@ public enum Purpose {
   IMAGE(256 << 20),
   /** Leader hints, addresses and outside watermarks. */
   GOSSIP(4 << 20),
-  /** A sample of a leader's requests for its standby, as RESP without frames. Since version 2. */
+  /** A sample of a leader's requests for its standby, as RESP without frames. */
   MIRROR(0),
-  /** The requests that a former leader forwards, and their replies. Since version 2. */
+  /** The requests that a former leader forwards, and their replies. */
   FORWARDING(256 << 10),
-  /**
-   * The requests of one group's leader to another's in a slot move, and their replies. Since
-   * version 2.
-   */
+  /** The requests of one group's leader to another's in a slot move, and their replies. */
   MOVE(256 << 20),
-  /** An archiver's requests for committed entries, and their replies. Since version 2. */
+  /** An archiver's requests for committed entries, and their replies. */
   LOG(256 << 20),
-  /** Nothing: it shows the acceptor that its advertised address leads to it. Since version 3. */
+  /** Nothing: it shows the acceptor that its advertised address leads to it. */
   ADDRESS_CHECK(0);
 
   private final int maxFrameLength;

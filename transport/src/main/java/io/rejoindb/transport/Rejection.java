@@ -6,14 +6,15 @@ package io.rejoindb.transport;
  */
 public enum Rejection {
   MALFORMED_FRAME("a handshake frame is malformed"),
-  UNSUPPORTED_VERSION("the two processes use different peer protocol versions"),
+  UNSUPPORTED_VERSION(
+      "the two processes have no peer protocol version in common; upgrade a process that runs a"
+          + " release before 0.2.0 to 0.2.0 and run its finalize-upgrade, or stop all processes"
+          + " before starting this release (docs/upgrade.md)"),
   OTHER_CLUSTER("the address belongs to a process of another cluster"),
   OTHER_MEMBER("the address belongs to a process of another member"),
   SAME_PROCESS("the address belongs to this process"),
   INVALID_PROOF("the two processes have different cluster secrets"),
   OTHER_LAYOUT("the two processes have different values under [cluster] in cluster.toml"),
-
-  /** Sent only to a peer with protocol version 3 or later. */
   MISSING_CERTIFICATE("the dialing process presented no TLS certificate");
 
   private final String description;

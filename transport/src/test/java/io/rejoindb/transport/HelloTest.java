@@ -39,9 +39,25 @@ class HelloTest {
   }
 
   @Test
-  void selectsVersionOneForHelloThatEndsAtNonce() throws HandshakeException {
-    assertThat(Hello.decode(frame.writerIndex(versionOffset)).maxProtocol())
-        .isEqualTo(PeerProtocol.V1);
+  void rejectsVersionOneWhoseHelloEndsAtNonce() {
+    assertRejectedWithUpgradeStep(frame.writerIndex(versionOffset));
+  }
+
+  @Test
+  void rejectsVersionTwo() {
+    assertRejectedWithUpgradeStep(frame.setShort(versionOffset, 2));
+  }
+
+  @Test
+  void selectsVersionThreeForPreviousRelease() throws HandshakeException {
+    assertThat(Hello.decode(frame.setShort(versionOffset, 3)).maxProtocol())
+        .isEqualTo(PeerProtocol.V3);
+  }
+
+  private static void assertRejectedWithUpgradeStep(ByteBuf hello) {
+    assertThatThrownBy(() -> Hello.decode(hello))
+        .isInstanceOf(HandshakeException.class)
+        .hasMessageContaining("finalize-upgrade");
   }
 
   @Test

@@ -147,7 +147,7 @@ class PeerTransportTest {
     DataOutputStream output = new DataOutputStream(socket.getOutputStream());
     output.writeInt(6);
     output.writeBytes("RJDB");
-    output.writeShort(Hello.MIN_PROTOCOL_VERSION + 1);
+    output.writeShort(Hello.HEADER_VERSION + 1);
 
     assertThat(socket.getInputStream().readAllBytes())
         .containsExactly(0, 0, 0, 1, Rejection.UNSUPPORTED_VERSION.ordinal());

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader has measured of one follower's wall clock since its own last discontinuity. */
 public final class FollowerClock {
-  private boolean answered;
   private @Nullable OffsetRange offsets;
   private long latestProbeMicros;
   private @Nullable Long skewMicros;
@@ -16,13 +15,9 @@ public final class FollowerClock {
 
   /** Takes the sample of a response, and returns whether that changed the measurement. */
   public boolean recordSample(Message.@Nullable ClockSample sample, LocalClock clock) {
-    boolean isFirstAnswer = !answered;
-    if (sample == null) {
-      answered = true;
-      return isFirstAnswer;
-    }
-    if (sample.probeUptimeMicros()
-        < Math.max(latestProbeMicros, clock.getContinuousSinceMicros())) {
+    if (sample == null
+        || sample.probeUptimeMicros()
+            < Math.max(latestProbeMicros, clock.getContinuousSinceMicros())) {
       return false;
     }
     // The follower read its clock after the probe was sent and before the response arrived.
@@ -33,15 +28,10 @@ public final class FollowerClock {
     OffsetRange previous = offsets;
     offsets = previous == null ? measured : previous.refine(measured);
     latestProbeMicros = sample.probeUptimeMicros();
-    answered = true;
     return !offsets.equals(previous);
   }
 
-  public boolean hasAnswered() {
-    return answered;
-  }
-
-  /** Returns null until the follower has answered, and always if its protocol has no samples. */
+  /** Returns null until the follower has answered. */
   public @Nullable OffsetRange findOffsets() {
     return offsets;
   }
@@ -53,7 +43,6 @@ public final class FollowerClock {
   }
 
   public void reset() {
-    answered = false;
     offsets = null;
   }
 }

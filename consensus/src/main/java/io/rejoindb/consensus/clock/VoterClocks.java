@@ -14,7 +14,6 @@ public final class VoterClocks {
   private final int majority;
   private final long ownOffsetMicros;
   private final List<OffsetRange> ranges = new ArrayList<>();
-  private int unmeasurableCount;
   private boolean answerPending;
 
   /** Starts with the leader's clock. {@code majority} is that of the data seats. */
@@ -24,32 +23,26 @@ public final class VoterClocks {
     ranges.add(new OffsetRange(ownOffsetMicros, ownOffsetMicros));
   }
 
-  /** Adds a voter that has answered; {@code offsets} is null if its protocol has no samples. */
-  public void addAnswer(@Nullable OffsetRange offsets) {
+  /** Adds the measured clock of a voter, or counts it as pending if {@code offsets} is null. */
+  public void addVoter(@Nullable OffsetRange offsets) {
     if (offsets == null) {
-      unmeasurableCount++;
+      answerPending = true;
     } else {
       ranges.add(offsets);
     }
   }
 
-  public void addPendingAnswer() {
-    answerPending = true;
-  }
-
   /**
    * Returns the offset that a majority has reached and the one that a majority has not passed, or
-   * null if more answers are needed. While unmeasurable voters are needed for a majority, all
-   * measured clocks take its role.
+   * null if more answers are needed.
    */
   public @Nullable OffsetRange findAgreedOffsets() {
-    if (ranges.size() + unmeasurableCount < majority || (answerPending && !isConclusive())) {
+    if (ranges.size() < majority || (answerPending && !isConclusive())) {
       return null;
     }
-    int count = Math.min(majority, ranges.size());
     return new OffsetRange(
-        selectValue(OffsetRange::minMicros, ranges.size() - count),
-        selectValue(this::estimateOffset, count - 1));
+        selectValue(OffsetRange::minMicros, ranges.size() - majority),
+        selectValue(this::estimateOffset, majority - 1));
   }
 
   /** Returns the offset from which skews are measured. Of two in the middle, the leader's wins. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the values that {@link Encoder} writes. */
 public final class Decoder {
   private final ByteBuffer buffer;
-  private PeerProtocol protocol = PeerProtocol.V1;
+  private PeerProtocol protocol = PeerProtocol.EARLIEST;
 
   private Decoder(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -43,7 +43,7 @@ public final class Decoder {
     protocol = PeerProtocol.fromNumber(readByte());
   }
 
-  /** Returns whether the input has the fields of {@code version}. Disk formats have V1's only. */
+  /** Returns whether the input has the fields of {@code version}. No file has those of V4. */
   boolean hasFieldsOf(PeerProtocol version) {
     return protocol.isAtLeast(version);
   }

@@ -21,7 +21,7 @@ public final class Encoder {
   private @Nullable List<ByteBuffer> parts;
 
   private int partStart;
-  private PeerProtocol protocol = PeerProtocol.V1;
+  private PeerProtocol protocol = PeerProtocol.EARLIEST;
 
   private Encoder(@Nullable ByteBuffer buffer) {
     this.buffer = buffer;
@@ -71,7 +71,7 @@ public final class Encoder {
     writeByte(version.getNumber());
   }
 
-  /** Returns whether the output has the fields of {@code version}. Disk formats have V1's only. */
+  /** Returns whether the output has the fields of {@code version}. No file has those of V4. */
   boolean hasFieldsOf(PeerProtocol version) {
     return protocol.isAtLeast(version);
   }

@@ -81,9 +81,12 @@ public final class MessageCodec {
           TimeoutNow _,
           SnapshotOffer _,
           Prepare _,
-          Promise _ ->
-          PeerProtocol.V1;
-      case Ping _, Pong _, LogRequest _, LogResponse _ -> PeerProtocol.V2;
+          Promise _,
+          Ping _,
+          Pong _,
+          LogRequest _,
+          LogResponse _ ->
+          PeerProtocol.V3;
     };
   }
 
@@ -136,9 +139,7 @@ public final class MessageCodec {
         writeEntries(out, append.entries());
         writeIndex(out, append.commitIndex());
         out.writeLong(append.readRound());
-        if (out.hasFieldsOf(PeerProtocol.V2)) {
-          out.writeNullable(append.clockProbe(), ClockCodec::writeProbe);
-        }
+        out.writeNullable(append.clockProbe(), ClockCodec::writeProbe);
       }
       case AppendResponse response -> {
         out.writeEnum(Type.APPEND_RESPONSE);
@@ -146,9 +147,7 @@ public final class MessageCodec {
         writeIndex(out, response.commitIndex());
         out.writeLong(response.readRound());
         out.writeNullable(response.mismatch(), MessageCodec::writeMismatch);
-        if (out.hasFieldsOf(PeerProtocol.V2)) {
-          out.writeNullable(response.clockSample(), ClockCodec::writeSample);
-        }
+        out.writeNullable(response.clockSample(), ClockCodec::writeSample);
       }
       case WitnessUpdate update -> {
         out.writeEnum(Type.WITNESS_UPDATE);
@@ -167,9 +166,8 @@ public final class MessageCodec {
         out.writeLong(announcement.sequence());
         out.writeLong(announcement.probeNumber());
         writeReport(out, announcement.report());
-        if (out.hasFieldsOf(PeerProtocol.V2)) {
-          out.writeNullable(announcement.uptimeNanos(), Encoder::writeLong);
-        }
+        out.writeBoolean(true); // Version 3 encodes the uptime as a nullable value.
+        out.writeLong(announcement.uptimeNanos());
       }
       case Supersession supersession -> {
         out.writeEnum(Type.SUPERSESSION);
@@ -235,14 +233,14 @@ public final class MessageCodec {
               readEntries(in),
               readIndex(in),
               in.readLong(),
-              in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ClockCodec::readProbe) : null);
+              in.readNullable(ClockCodec::readProbe));
       case APPEND_RESPONSE ->
           new AppendResponse(
               readIndex(in),
               readIndex(in),
               in.readLong(),
               in.readNullable(MessageCodec::readMismatch),
-              in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ClockCodec::readSample) : null);
+              in.readNullable(ClockCodec::readSample));
       case WITNESS_UPDATE ->
           new WitnessUpdate(
               in.readNullable(ValueCodec::readPosition),
@@ -252,11 +250,7 @@ public final class MessageCodec {
               in.readLong());
       case PROBE -> new Probe(in.readLong());
       case ANNOUNCEMENT ->
-          new Announcement(
-              in.readLong(),
-              in.readLong(),
-              readReport(in),
-              in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(Decoder::readLong) : null);
+          new Announcement(in.readLong(), in.readLong(), readReport(in), readUptime(in));
       case SUPERSESSION ->
           new Supersession(readMembershipEntry(in), in.readBoolean(), readPosition(in));
       case VOTE_REQUEST -> new VoteRequest(in.readBoolean(), readTerm(in), readPosition(in));
@@ -270,6 +264,13 @@ public final class MessageCodec {
       case LOG_RESPONSE -> new LogResponse(readPosition(in), readEntries(in));
       case PONG -> new Pong(in.readLong());
     };
+  }
+
+  private static long readUptime(Decoder in) {
+    if (!in.readBoolean()) {
+      throw new MalformedDataException("an announcement has no uptime");
+    }
+    return in.readLong();
   }
 
   private static void writeMismatch(Encoder out, Mismatch mismatch) {

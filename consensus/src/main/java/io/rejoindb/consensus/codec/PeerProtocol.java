@@ -5,29 +5,29 @@ package io.rejoindb.consensus.codec;
  * version that both of its processes support.
  */
 public enum PeerProtocol {
-  /** Release 0.1.0. */
-  V1,
-  V2,
   /** Release 0.2.0. */
   V3,
   /** Release 0.3.0. */
   V4;
 
+  public static final PeerProtocol EARLIEST = V3;
   public static final PeerProtocol LATEST = V4;
 
+  private static final int EARLIEST_NUMBER = 3;
   private static final PeerProtocol[] VERSIONS = values();
 
   /** Returns the version with {@code number}, or throws if this build has none. */
   public static PeerProtocol fromNumber(int number) {
-    if (number < 1 || number > VERSIONS.length) {
+    if (number < EARLIEST_NUMBER || number > LATEST.getNumber()) {
       throw new IllegalArgumentException(
-          "peer protocol version is " + number + ", expected 1 to " + VERSIONS.length);
+          "peer protocol version is %d, expected %d to %d"
+              .formatted(number, EARLIEST_NUMBER, LATEST.getNumber()));
     }
-    return VERSIONS[number - 1];
+    return VERSIONS[number - EARLIEST_NUMBER];
   }
 
   public int getNumber() {
-    return ordinal() + 1;
+    return ordinal() + EARLIEST_NUMBER;
   }
 
   public boolean isAtLeast(PeerProtocol other) {

@@ -29,7 +29,6 @@ import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.WitnessPosition;
 import io.rejoindb.consensus.model.WitnessRecord;
-import java.util.List;
 import java.util.Set;
 
 /** Encodes what a member persists and reports about itself. */
@@ -69,19 +68,15 @@ public final class StateCodec {
     out.writeNullable(report.leader(), ValueCodec::writeName);
     out.writeList(report.declarations(), StateCodec::writeDeclaration);
     out.writeList(report.flags(), Encoder::writeEnum);
-    if (out.hasFieldsOf(PeerProtocol.V2)) {
-      out.writeNullable(report.offer(), StateCodec::writeOffer);
-      out.writeNullable(report.standby(), ValueCodec::writePeer);
-    }
-    if (out.hasFieldsOf(PeerProtocol.V3)) {
-      out.writeBoolean(report.forcing());
-      out.writeBoolean(report.trustsWitness());
-      out.writeList(report.awaitedMembers(), ValueCodec::writeName);
-      out.writeList(report.addedMembers(), ValueCodec::writeName);
-      out.writeBoolean(report.addressUnconfirmed());
-      out.writeBoolean(report.witnessWaitExpired());
-      out.writeNullable(report.witnessPosition(), StateCodec::writeWitnessPosition);
-    }
+    out.writeNullable(report.offer(), StateCodec::writeOffer);
+    out.writeNullable(report.standby(), ValueCodec::writePeer);
+    out.writeBoolean(report.forcing());
+    out.writeBoolean(report.trustsWitness());
+    out.writeList(report.awaitedMembers(), ValueCodec::writeName);
+    out.writeList(report.addedMembers(), ValueCodec::writeName);
+    out.writeBoolean(report.addressUnconfirmed());
+    out.writeBoolean(report.witnessWaitExpired());
+    out.writeNullable(report.witnessPosition(), StateCodec::writeWitnessPosition);
   }
 
   public static Report readReport(Decoder in) {
@@ -98,15 +93,15 @@ public final class StateCodec {
         in.readNullable(ValueCodec::readName),
         in.readList(StateCodec::readDeclaration),
         Set.copyOf(in.readList(flag -> flag.readEnum(Report.Flag.values()))),
-        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(StateCodec::readOffer) : null,
-        in.hasFieldsOf(PeerProtocol.V2) ? in.readNullable(ValueCodec::readPeer) : null,
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
-        in.hasFieldsOf(PeerProtocol.V3) ? in.readList(ValueCodec::readName) : List.of(),
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) && in.readBoolean(),
-        in.hasFieldsOf(PeerProtocol.V3) ? in.readNullable(StateCodec::readWitnessPosition) : null);
+        in.readNullable(StateCodec::readOffer),
+        in.readNullable(ValueCodec::readPeer),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readList(ValueCodec::readName),
+        in.readList(ValueCodec::readName),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readNullable(StateCodec::readWitnessPosition));
   }
 
   private static void writeWitnessPosition(Encoder out, WitnessPosition reported) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the links to the other data members, one after another. Leaders and followers do so
- * alike, which makes their results comparable. A peer on protocol version 1 stays unmeasured.
+ * alike, which makes their results comparable.
  */
 public final class PeerProber {
   private final class Link {
@@ -142,10 +142,7 @@ public final class PeerProber {
   /** A process that is still catching up is slow for that reason, and cannot lead anyway. */
   private boolean isMeasurable(Peer peer) {
     Report report = peers.findReport(peer);
-    return report != null
-        && report.kind() == MemberKind.DATA
-        && report.has(Report.Flag.PROVEN)
-        && peers.supportsPing(peer);
+    return report != null && report.kind() == MemberKind.DATA && report.has(Report.Flag.PROVEN);
   }
 
   private long computeMedian(ToLongFunction<Link> getValue) {

@@ -90,11 +90,7 @@ public final class ClockQuorum {
           && !followers.isSelf(seat)
           && followers.isAlive(seat)) {
         Progress holder = followers.findHolder(seat);
-        if (holder != null && holder.getClock().hasAnswered()) {
-          voters.addAnswer(holder.getClock().findOffsets());
-        } else {
-          voters.addPendingAnswer();
-        }
+        voters.addVoter(holder == null ? null : holder.getClock().findOffsets());
       }
     }
     return voters;

@@ -23,9 +23,9 @@ public sealed interface Message {
    *
    * @param sequence increases with each announcement of the sender
    * @param probeNumber the probe that this answers, or 0
-   * @param uptimeNanos how long the sender has run; null in protocol version 1
+   * @param uptimeNanos how long the sender has run
    */
-  record Announcement(long sequence, long probeNumber, Report report, @Nullable Long uptimeNanos)
+  record Announcement(long sequence, long probeNumber, Report report, long uptimeNanos)
       implements Message {}
 
   /** Shows a zombie the membership that supersedes it: a committed one, or a recovery's K. */
@@ -50,7 +50,7 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * Asks for a {@link ClockSample} in each later response. Protocol version 1 has neither.
+   * Asks for a {@link ClockSample} in each later response.
    *
    * @param uptimeMicros the leader's monotonic time of sending
    * @param skewMicros how far the recipient's wall clock is ahead; null until it is measured
@@ -61,7 +61,7 @@ public sealed interface Message {
    * A data member's wall clock, read after it received the probe with {@code probeUptimeMicros}.
    */
   record ClockSample(long probeUptimeMicros, long wallMicros) {
-    /** Answers no probe. A null sample instead means that the follower's protocol has none. */
+    /** Answers no probe. A witness, which has no wall clock, sends null instead. */
     public static final ClockSample NONE = new ClockSample(Long.MIN_VALUE, 0);
   }
 

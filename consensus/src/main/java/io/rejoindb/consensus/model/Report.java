@@ -13,20 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param admission null until the process is admitted
  * @param planId the history id of an installed bootstrap plan
  * @param leader the leader that the process hears from, which may be its own name
- * @param offer set by a donor and by the refused core beside it; never in peer protocol 1
- * @param standby the successor that a leader has named; never in peer protocol 1
- * @param forcing whether {@code history} is that of a forced recovery which this process runs now;
- *     never before peer protocol 3. It is no flag, since earlier builds reject an unknown one.
- * @param trustsWitness the process's {@link Timing#trustsWitness}; never before peer protocol 3
- * @param awaitedMembers the members whose reports its own recovery lacks; empty before peer
- *     protocol 3
- * @param addedMembers the data members that its address file lists; empty before peer protocol 3
- * @param addressUnconfirmed whether it is not {@link Reachability#REACHABLE}; never before peer
- *     protocol 3
+ * @param offer set by a donor and by the refused core beside it
+ * @param standby the successor that a leader has named
+ * @param forcing whether {@code history} is that of a forced recovery which this process runs now
+ * @param trustsWitness the process's {@link Timing#trustsWitness}
+ * @param awaitedMembers the members whose reports its own recovery lacks
+ * @param addedMembers the data members that its address file lists
+ * @param addressUnconfirmed whether it is not {@link Reachability#REACHABLE}
  * @param witnessWaitExpired whether it has waited the witness delay for a silent witness since it
- *     last had a leader; never before peer protocol 3
+ *     last had a leader
  * @param witnessPosition the latest position after its own log that it has learned, directly or
- *     from a peer, since it last had a leader; null before peer protocol 3
+ *     from a peer, since it last had a leader
  */
 public record Report(
     MemberKind kind,
@@ -72,9 +69,8 @@ public record Report(
   public Report {
     generations = List.copyOf(generations);
     declarations = List.copyOf(declarations);
-    // The status JSON of an earlier build lacks these fields.
-    awaitedMembers = awaitedMembers == null ? List.of() : List.copyOf(awaitedMembers);
-    addedMembers = addedMembers == null ? List.of() : List.copyOf(addedMembers);
+    awaitedMembers = List.copyOf(awaitedMembers);
+    addedMembers = List.copyOf(addedMembers);
     flags =
         Collections.unmodifiableSet(
             flags.isEmpty() ? EnumSet.noneOf(Flag.class) : EnumSet.copyOf(flags));

@@ -76,15 +76,14 @@ final class Evidence {
 
   /**
    * Returns the processes whose promise a recovery needs: the valid ones, and the donors that it
-   * counts. A donor on peer protocol 1 names no offer and cannot promise.
+   * counts.
    */
   List<PeerTable.PeerReport> listParticipants() {
     return Stream.concat(
             valid.stream(),
             getMembership().seats().stream()
                 .filter(this::isDonated)
-                .flatMap(seat -> listDonors(seat).stream())
-                .filter(donor -> donor.report().offer() != null))
+                .flatMap(seat -> listDonors(seat).stream()))
         .toList();
   }
 
@@ -130,7 +129,8 @@ final class Evidence {
     VolumeOffer offer = other.report().offer();
     return other.report().volumeUse() == VolumeUse.DONOR
         && other.name().equals(owner)
-        && (offer == null || offer.verified());
+        && offer != null
+        && offer.verified();
   }
 
   boolean isSuperseded(PeerTable.PeerReport other) {

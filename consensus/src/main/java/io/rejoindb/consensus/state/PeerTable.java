@@ -97,7 +97,7 @@ public final class PeerTable {
     }
     connection.announcementSequence = announcement.sequence();
     connection.report = announcement.report();
-    if (connection.startTime == Timers.MIN_TIME && announcement.uptimeNanos() != null) {
+    if (connection.startTime == Timers.MIN_TIME) {
       connection.startTime = timers.now() - announcement.uptimeNanos();
     }
     return true;
@@ -112,11 +112,6 @@ public final class PeerTable {
   public long getUptime(Peer peer) {
     Connection connection = connections.get(peer);
     return timers.now() - (connection == null ? Timers.MIN_TIME : connection.startTime);
-  }
-
-  /** Pings and uptimes both came with protocol version 2. */
-  public boolean supportsPing(Peer peer) {
-    return timers.now() - getUptime(peer) != Timers.MIN_TIME;
   }
 
   public Set<Peer> getConnectedPeers() {

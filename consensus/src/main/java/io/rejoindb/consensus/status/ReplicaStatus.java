@@ -30,10 +30,6 @@ public record ReplicaStatus(
     @Nullable RecoveryObstacle obstacle,
     @Nullable Long clockSkewMicros,
     List<MemberHealth> health) {
-  public ReplicaStatus {
-    health = health == null ? List.of() : health; // Absent in the JSON of release 0.1.0.
-  }
-
   /**
    * Returns the commit position with its history, or null unless that is known to have committed.
    */

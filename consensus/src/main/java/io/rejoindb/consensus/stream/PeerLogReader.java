@@ -68,13 +68,10 @@ public final class PeerLogReader {
         new PendingRead(new Message.LogRequest(after, maxByteCount), sources, onRead, onFailure));
   }
 
-  /**
-   * A member on peer protocol 1 would not respond, nor a replaced one, which learns of no commit.
-   */
+  /** A replaced member would not respond, since it learns of no commit. */
   private boolean hasLog(Peer peer) {
     Report report = peers.findReport(peer);
     return report != null
-        && peers.supportsPing(peer)
         && log.getMemberships().getLast().membership().findSeat(peer.name()) != null
         && report.kind() == MemberKind.DATA
         && report.representsMember()

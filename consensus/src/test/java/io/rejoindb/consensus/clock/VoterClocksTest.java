@@ -28,37 +28,17 @@ class VoterClocksTest {
   void leaderWaitsForMoreThanAMajorityOnlyIfThatDisagrees() {
     VoterClocks agreeing = createClocks(0, 0, 0);
     VoterClocks disagreeing = createClocks(HOUR_MICROS, 0, 0);
-    agreeing.addPendingAnswer();
-    disagreeing.addPendingAnswer();
+    agreeing.addVoter(null);
+    disagreeing.addVoter(null);
 
     assertThat(agreeing.findAgreedOffsets()).isNotNull();
     assertThat(disagreeing.findAgreedOffsets()).isNull();
   }
 
-  @Test
-  void firstUpgradedMemberUsesItsOwnClockOnceAMajorityAnswers() {
-    VoterClocks clocks = createClocks(0);
-    clocks.addAnswer(null);
-    assertThat(clocks.findAgreedOffsets()).isNull();
-
-    clocks.addAnswer(null);
-    assertThat(clocks.findAgreedOffsets()).isEqualTo(new OffsetRange(0, 0));
-  }
-
-  @Test
-  void oneUpgradedFollowerPreventsAnEarlyExpiry() {
-    VoterClocks clocks = createClocks(HOUR_MICROS, 0);
-    for (int count = 0; count < 3; count++) {
-      clocks.addAnswer(null);
-    }
-
-    assertThat(clocks.findAgreedOffsets()).isEqualTo(new OffsetRange(-DELAY_MICROS, HOUR_MICROS));
-  }
-
   private static VoterClocks createClocks(long ownOffset, long... followerOffsets) {
     VoterClocks clocks = new VoterClocks(3, ownOffset);
     for (long offset : followerOffsets) {
-      clocks.addAnswer(new OffsetRange(offset - DELAY_MICROS, offset + DELAY_MICROS));
+      clocks.addVoter(new OffsetRange(offset - DELAY_MICROS, offset + DELAY_MICROS));
     }
     return clocks;
   }

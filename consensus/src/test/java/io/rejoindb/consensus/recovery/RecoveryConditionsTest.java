@@ -146,15 +146,13 @@ class RecoveryConditionsTest {
 
   @ParameterizedTest
   @CsvSource({
-    // whether the donor has verified the volume (blank for peer protocol 1), missing members,
-    // participants
+    // whether the donor has verified the volume, missing members, participants
     "false,1,4",
-    "true,0,6",
-    ",0,5"
+    "true,0,6"
   })
   void refusedProcessCountsOnlyWithAVerifiedDonor(
-      @Nullable Boolean verified, int missingCount, int participantCount) {
-    VolumeOffer offer = verified == null ? null : new VolumeOffer(new MemberName("E"), verified);
+      boolean verified, int missingCount, int participantCount) {
+    VolumeOffer offer = new VolumeOffer(new MemberName("E"), verified);
 
     Evidence evidence =
         createEvidence(

@@ -111,14 +111,7 @@ final class DataMember implements Member {
             node.getConfig().getLayout(), node.getName(), node.getAddress(), node.getAddressBook());
     topology.setCurrentOwnershipCheck(records::hasCurrentOwnership);
     spreadCache = new LeaderSpreadCache(topology);
-    gossip =
-        new Gossip(
-            topology,
-            node.getConnector(),
-            node.getEventLoop(),
-            this::findStatus,
-            mismatch -> StorageEvents.reportFailure(node, mismatch));
-    node.getNetwork().requireEqualLayouts(gossip::fetchGroupCount);
+    gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))

@@ -29,7 +29,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +57,6 @@ public final class ConsensusNetwork {
   private final Map<UUID, Link> links = new HashMap<>();
   private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
   private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
-  private @Nullable LayoutGate layoutGate;
   private Reachability reachability = Reachability.UNCONFIRMED;
   private int nextCoreNumber;
   private boolean refreshPending;
@@ -104,17 +102,6 @@ public final class ConsensusNetwork {
         ownAddressMillis,
         ownAddressMillis,
         TimeUnit.MILLISECONDS);
-  }
-
-  /**
-   * Ignores each data member on peer protocol 1 until {@code groupCountProbe}, which completes on
-   * the event loop, has returned this process's group count for it. It precedes the first
-   * connection.
-   */
-  public void requireEqualLayouts(
-      Function<MemberAddress, CompletableFuture<Integer>> groupCountProbe) {
-    eventLoop.execute(
-        () -> layoutGate = new LayoutGate(layout, groupCountProbe, this::updateCores, problemLog));
   }
 
   /** Returns the network of a new core, which has no events until {@link #attachCore}. */
@@ -207,9 +194,6 @@ public final class ConsensusNetwork {
 
   /** Dials the peers of stalled links. Only one that is running can complete the handshake. */
   private void checkLinks() {
-    if (layoutGate != null) {
-      layoutGate.retryProbes();
-    }
     for (Link link : links.values()) {
       if (link.checkDelivery()) {
         link.getTargets().forEach(dialer::resetBackoff);
@@ -288,14 +272,9 @@ public final class ConsensusNetwork {
     return false;
   }
 
-  private Frame.CoreList renewCoreList() {
+  private void publishCores() {
     List<HostedCore> cores = endpoints.values().stream().map(CoreEndpoint::getCore).toList();
     coreList = new Frame.CoreList(coreList.version() + 1, cores);
-    return coreList;
-  }
-
-  private void publishCores() {
-    renewCoreList();
     links.values().forEach(link -> link.sendCoreList(coreList));
     refreshAddresses();
   }
@@ -304,8 +283,7 @@ public final class ConsensusNetwork {
     ProcessInfo remote = PeerConnector.getRemote(channel);
     Link link =
         links.computeIfAbsent(
-            remote.instanceId(),
-            _ -> new Link(remote, PeerConnector.getProtocol(channel), this::renewCoreList));
+            remote.instanceId(), _ -> new Link(remote, PeerConnector.getProtocol(channel)));
     if (link.isStalled()) {
       problemLog.accept("replacing the connection to " + remote + ", which delivers nothing");
     }
@@ -353,11 +331,7 @@ public final class ConsensusNetwork {
           recipient.getListener().onMessage(sender.peer(), message.envelope());
         }
       }
-      case Frame.CoreList list -> {
-        if (layoutGate == null || !layoutGate.tryWithhold(link, list)) {
-          updateCores(link, list);
-        }
-      }
+      case Frame.CoreList list -> updateCores(link, list);
       case Frame.Ping _ -> link.sendFrame(channel, new Frame.Pong());
       case Frame.Pong _ -> {}
       case Frame.AddressCheckRequest _ -> addressConfirmation.checkPeerAddress(link.getRemote());
@@ -411,7 +385,7 @@ public final class ConsensusNetwork {
         input.release();
       }
       if (link.isConnected()) {
-        monitor.recordReadFrame(frame instanceof Frame.Pong || frame instanceof Frame.AddressList);
+        monitor.recordReadFrame(frame instanceof Frame.Pong);
         handleFrame(link, context.channel(), frame);
       }
     }

@@ -32,9 +32,13 @@ final class FrameCodec {
   static PeerProtocol getFirstProtocol(Frame frame) {
     return switch (frame) {
       case Frame.CoreMessage message -> MessageCodec.getFirstProtocol(message.envelope().message());
-      case Frame.CoreList _, Frame.AddressList _ -> PeerProtocol.V1;
-      case Frame.Ping _, Frame.Pong _ -> PeerProtocol.V2;
-      case Frame.AddressCheckRequest _, Frame.ClientPortRequest _, Frame.ClientPortResult _ ->
+      case Frame.CoreList _,
+          Frame.AddressList _,
+          Frame.Ping _,
+          Frame.Pong _,
+          Frame.AddressCheckRequest _,
+          Frame.ClientPortRequest _,
+          Frame.ClientPortResult _ ->
           PeerProtocol.V3;
     };
   }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,6 @@ final class Link {
 
   private final ProcessInfo remote;
   private final PeerProtocol protocol;
-  private final Supplier<Frame.CoreList> newCoreLists;
   private final long creationNanos = System.nanoTime();
   private final List<Connection> connections = new ArrayList<>(2);
   private final SequencedSet<Address> addresses = new LinkedHashSet<>();
@@ -48,17 +46,10 @@ final class Link {
   private final LossMeter lossMeter = new LossMeter();
   private long coreListVersion = -1;
   private boolean flushPending;
-  private boolean isLayoutCompared;
 
-  /**
-   * Creates a link. {@code newCoreLists} gives this process's cores, each time with a higher
-   * version.
-   */
-  Link(ProcessInfo remote, PeerProtocol protocol, Supplier<Frame.CoreList> newCoreLists) {
-    this.newCoreLists = newCoreLists;
+  Link(ProcessInfo remote, PeerProtocol protocol) {
     this.protocol = protocol;
     this.remote = remote;
-    this.isLayoutCompared = protocol.isAtLeast(PeerProtocol.V2);
     addresses.add(remote.address());
   }
 
@@ -85,15 +76,6 @@ final class Link {
             && connections.getFirst().channel().remoteAddress() instanceof InetSocketAddress socket
         ? new Address(NetUtil.toAddressString(socket.getAddress()), port)
         : null;
-  }
-
-  /** Returns whether the two processes are known to have the same layout. */
-  boolean isLayoutCompared() {
-    return isLayoutCompared;
-  }
-
-  void markLayoutCompared() {
-    isLayoutCompared = true;
   }
 
   List<MemberAddress> getTargets() {
@@ -228,12 +210,9 @@ final class Link {
     }
   }
 
-  /** Version 1 has no ping, but answers each new core list with an address list. */
   private void sendPing(Connection connection) {
     connection.monitor().recordSentPing();
-    sendFrame(
-        connection.channel(),
-        protocol.isAtLeast(PeerProtocol.V2) ? new Frame.Ping() : newCoreLists.get());
+    sendFrame(connection.channel(), new Frame.Ping());
   }
 
   /** The last connection stays open, so that a paused peer is not reported as disconnected. */

@@ -6,10 +6,8 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.server.node.CoreView;
-import io.rejoindb.transport.HandshakeException;
 import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
-import io.rejoindb.transport.Rejection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -73,9 +71,7 @@ public final class StandbyDialer {
         .connect(purpose, standby.name(), standby.address())
         .whenComplete((connected, failure) -> {
           if (failure != null) {
-            if (!isPurposeUnknown(failure)) {
-              scheduleRetry(number);
-            }
+            scheduleRetry(number);
           } else if (number != targetNumber) {
             connected.close();
           } else {
@@ -84,12 +80,6 @@ public final class StandbyDialer {
             onConnected.accept(standby, connected);
           }
         });
-  }
-
-  /** A process with version 1 of the peer protocol cannot decode the greeting. */
-  private static boolean isPurposeUnknown(Throwable failure) {
-    return failure instanceof HandshakeException rejected
-        && rejected.getRejection() == Rejection.MALFORMED_FRAME;
   }
 
   private void scheduleRetry(long number) {

@@ -2,10 +2,7 @@ package io.rejoindb.simulation.invariant;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
-import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.AgreedTime;
-import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.host.ProcessClocks;
@@ -15,16 +12,6 @@ import io.rejoindb.simulation.kernel.Violation;
 public final class KeysNeverExpireEarly implements Observer {
   /** A leader may use its own clock if that is behind by less than this, and than a round trip. */
   private static final long OWN_CLOCK_TOLERANCE_MILLIS = 50;
-
-  /** A leader takes a response without a sample for one of 0.1.0, and then needs fewer clocks. */
-  @Override
-  public void onMessageSent(CoreHost core, Peer recipient, Envelope envelope) {
-    if (envelope.message() instanceof Message.AppendResponse response
-        && response.clockSample() == null
-        && !core.getProcess().getMember().isWitness()) {
-      throw Violation.createFor(this, core + " responds without a clock sample");
-    }
-  }
 
   @Override
   public void onTimeRead(CoreHost core, AgreedTime time) {

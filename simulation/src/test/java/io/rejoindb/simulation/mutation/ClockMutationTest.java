@@ -20,8 +20,8 @@ class ClockMutationTest {
       delimiter = '~',
       textBlock =
           """
-          the median of the answers suffices ~ VoterClocks ~ Math.min(majority, ranges.size()) ~ ranges.size() / 2 + 1
-          a time to live starts at the reached time ~ VoterClocks ~ this::estimateOffset, count - 1 ~ OffsetRange::minMicros, ranges.size() - count
+          the median of the answers suffices ~ VoterClocks ~ selectValue(OffsetRange::minMicros, ranges.size() - majority) ~ selectValue(OffsetRange::minMicros, ranges.size() - ranges.size() / 2 - 1)
+          a time to live starts at the reached time ~ VoterClocks ~ this::estimateOffset, majority - 1 ~ OffsetRange::minMicros, ranges.size() - majority
           a delayed sample counts as fresh ~ FollowerClock ~ sample.wallMicros() - sample.probeUptimeMicros() ~ sample.wallMicros() - clock.getUptimeMicros()
           a probe from before a stall counts ~ FollowerClock ~ clock.getContinuousSinceMicros() ~ 0
           """)
