@@ -18,7 +18,7 @@ import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.image.CheckpointCopier;
 import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.storage.image.ImageSource;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

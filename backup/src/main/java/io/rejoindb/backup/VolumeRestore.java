@@ -27,7 +27,7 @@ import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.LocalImage;
 import io.rejoindb.storage.log.LogRange;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -18,7 +18,7 @@ import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.VolumeInspector;
 import io.rejoindb.storage.VolumeReport;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.keyspace.TokenPolicy;
-import io.rejoindb.store.MemoryPlan;
+import io.rejoindb.store.rocks.MemoryPlan;
 import java.time.Duration;
 
 /**

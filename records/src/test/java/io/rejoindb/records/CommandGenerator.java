@@ -1,6 +1,6 @@
 package io.rejoindb.records;
 
-import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static io.rejoindb.records.row.ChunkedValue.CHUNK_BYTES;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.rejoindb.records;
 import static io.rejoindb.records.TestConnection.formatAll;
 import static io.rejoindb.records.TestConnection.parseRequest;
 import static io.rejoindb.records.TestReplica.waitUntil;
-import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static io.rejoindb.records.row.ChunkedValue.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.DataEntry;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
-import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.CommittedTransaction;
 import io.rejoindb.resp.feed.HashField;

@@ -7,7 +7,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.execution.ServingOptions;
-import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import io.rejoindb.records.execution.ShadowService;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.store.CacheMissException;
-import io.rejoindb.store.RowStore;
+import io.rejoindb.store.state.RowStore;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.records.keyspace.ChunkedValue;
 import io.rejoindb.records.keyspace.SlotSizes;
+import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.resp.HashSlots;
 import java.util.List;
 import org.junit.jupiter.api.Test;

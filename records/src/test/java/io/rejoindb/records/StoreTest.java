@@ -12,7 +12,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.storage.state.StateStore;
-import io.rejoindb.store.DigestStatus;
+import io.rejoindb.store.rocks.DigestStatus;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

@@ -11,7 +11,7 @@ import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
-import io.rejoindb.store.GroupState;
+import io.rejoindb.store.state.GroupState;
 import java.time.Duration;
 import java.util.Base64;
 import org.junit.jupiter.api.Test;

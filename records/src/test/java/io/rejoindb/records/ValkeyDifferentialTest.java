@@ -3,7 +3,7 @@ package io.rejoindb.records;
 import static io.rejoindb.records.TestConnection.format;
 import static io.rejoindb.records.TestConnection.getElements;
 import static io.rejoindb.records.TestConnection.splitWords;
-import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static io.rejoindb.records.row.ChunkedValue.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.commands.spec.CommandSpec;

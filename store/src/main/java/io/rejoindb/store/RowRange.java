@@ -31,12 +31,12 @@ public record RowRange(RowKey start, RowKey end) {
   }
 
   /** Returns the part of this range that a scan passes before it reaches {@code key}. */
-  RowRange stopBefore(RowKey key, ScanOrder order) {
+  public RowRange stopBefore(RowKey key, ScanOrder order) {
     return order == ScanOrder.ASCENDING ? endBefore(key) : startAt(key.getSuccessor());
   }
 
   /** Returns the part of this range that a scan reaches after it has passed {@code passed}. */
-  RowRange skipPast(RowRange passed, ScanOrder order) {
+  public RowRange skipPast(RowRange passed, ScanOrder order) {
     return order == ScanOrder.ASCENDING ? startAt(passed.end) : endBefore(passed.start);
   }
 

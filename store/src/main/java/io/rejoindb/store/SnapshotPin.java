@@ -46,19 +46,22 @@ public final class SnapshotPin {
   }
 
   /** Returns the pinned snapshot, which the first call gets from {@code opener}. */
-  RowReader pinSnapshot(Supplier<PinnedRows> opener) {
+  public RowReader pinSnapshot(Supplier<PinnedRows> opener) {
     if (snapshot == null) {
       snapshot = opener.get();
     }
     return snapshot;
   }
 
-  /** Counts a copy of {@code row}, and returns its size. All copies share the key and the value. */
-  long retainRow(PendingRow row) {
+  /**
+   * Counts a copy of the unapplied change with {@code ordinal}, and returns its size: {@code
+   * firstBytes} for the first copy, and {@code furtherBytes} for each that shares its content.
+   */
+  public long retainChange(long ordinal, long firstBytes, long furtherBytes) {
     long bytes =
-        !retainedOrdinals.contains(row.ordinal) && partOrdinals.add(row.ordinal)
-            ? row.getSizeBytes()
-            : PendingRow.ROW_OVERHEAD_BYTES;
+        !retainedOrdinals.contains(ordinal) && partOrdinals.add(ordinal)
+            ? firstBytes
+            : furtherBytes;
     retainedBytes += bytes;
     return bytes;
   }

@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 public final class StoreException extends UncheckedIOException {
   private static final long serialVersionUID = 1L;
 
-  StoreException(IOException cause) {
+  public StoreException(IOException cause) {
     super(cause.getMessage(), cause);
   }
 }

@@ -1,4 +1,2 @@
-/**
- * Ordered rows on RocksDB, the format of their changes in the log, and the views that read them.
- */
+/** Ordered rows: their keys, and the interfaces that read them. */
 package io.rejoindb.store;

@@ -17,7 +17,7 @@ import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.VolumeInspector;
 import io.rejoindb.storage.log.LogRange;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.records.keyspace.RecordLimits;
+import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import java.io.IOException;

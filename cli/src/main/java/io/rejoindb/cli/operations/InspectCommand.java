@@ -10,7 +10,7 @@ import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.VolumeInspector;
 import io.rejoindb.storage.VolumeReport;
 import io.rejoindb.storage.log.LogRange;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.records.keyspace.KeyspaceReader;
-import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.row.StoredRecord;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

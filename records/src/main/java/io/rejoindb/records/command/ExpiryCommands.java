@@ -4,7 +4,7 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.HashSet;
 import java.util.Set;

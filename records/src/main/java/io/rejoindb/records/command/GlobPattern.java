@@ -2,7 +2,7 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
-import io.rejoindb.records.keyspace.RecordLimits;
+import io.rejoindb.records.row.RecordLimits;
 import java.util.Arrays;
 
 /** Valkey's patterns: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. */

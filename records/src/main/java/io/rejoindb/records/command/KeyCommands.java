@@ -6,7 +6,7 @@ import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordCopies;
-import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
 import java.util.Set;

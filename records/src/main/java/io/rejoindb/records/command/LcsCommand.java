@@ -3,7 +3,7 @@ package io.rejoindb.records.command;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
-import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

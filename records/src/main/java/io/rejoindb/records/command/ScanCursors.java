@@ -2,8 +2,8 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
-import io.rejoindb.records.keyspace.RowKeys;
-import io.rejoindb.records.keyspace.StoredRecord;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;

@@ -4,9 +4,9 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.ValueReplies;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import java.util.Set;
 

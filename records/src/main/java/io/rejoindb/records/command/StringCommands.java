@@ -5,10 +5,10 @@ import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.RecordLimits;
-import io.rejoindb.records.keyspace.StoredRecord;
 import io.rejoindb.records.keyspace.StringWrites;
 import io.rejoindb.records.keyspace.ValueReplies;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.store.RowStore;
+import io.rejoindb.store.state.RowStore;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.request.ExecutionListener;
-import io.rejoindb.store.GroupState;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.state.GroupState;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

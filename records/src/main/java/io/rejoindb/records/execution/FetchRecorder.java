@@ -1,6 +1,6 @@
 package io.rejoindb.records.execution;
 
-import io.rejoindb.records.keyspace.ChunkedValue;
+import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.store.ForwardingCursor;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;

@@ -8,7 +8,7 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.keyspace.VersionEpochs;
-import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
-import io.rejoindb.store.RowStore;
+import io.rejoindb.store.state.RowStore;
 import java.io.IOException;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;

@@ -6,7 +6,7 @@ import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.UnloggedExpiryException;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.store.RowReader;
-import io.rejoindb.store.RowView;
+import io.rejoindb.store.state.RowView;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

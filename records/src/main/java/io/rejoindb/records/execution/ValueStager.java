@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.ChunkWriter;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.LargeValue;
+import io.rejoindb.records.row.LargeValue;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;

@@ -1,8 +1,8 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.overlay.RowOverlay;
 
 /** The executor's view of the keyspace, and the layers under it from the top down. */
 record WriterState(

@@ -1,6 +1,6 @@
 package io.rejoindb.records.feed;
 
-import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.store.RowKey;
 import java.util.Arrays;

@@ -4,9 +4,9 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.records.keyspace.ReplyResources;
-import io.rejoindb.records.keyspace.RowKeys;
+import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.resp.feed.Change;
-import io.rejoindb.store.RowView;
+import io.rejoindb.store.state.RowView;
 import java.util.Arrays;
 import java.util.function.Consumer;
 

@@ -1,12 +1,17 @@
 package io.rejoindb.records.keyspace;
 
-import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static io.rejoindb.records.row.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.store.EntryAnnotation;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.LargeValue;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.SlotTag;
 import io.rejoindb.store.RowFamily;
-import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.entry.EntryAnnotation;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

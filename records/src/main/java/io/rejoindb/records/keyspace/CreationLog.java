@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.store.RowKey;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,11 +5,11 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.LogEntry;
-import io.rejoindb.store.EntryPayload;
-import io.rejoindb.store.OwnershipRows;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.entry.EntryPayload;
+import io.rejoindb.store.state.OwnershipRows;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class DisputeRow {
   public static final DisputeRow EMPTY = new DisputeRow(List.of());
 
-  static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'd'));
+  static final RowKey KEY = MetadataRow.DISPUTES.createKey();
   private static final byte[] EMPTY_VALUE = EMPTY.encodeRow();
 
   /** The group owned {@code slots} in {@code rowEpoch} when it last served them. */

@@ -1,13 +1,15 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.util.ArrayList;
 import java.util.List;
 

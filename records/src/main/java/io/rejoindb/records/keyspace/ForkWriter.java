@@ -1,10 +1,11 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.store.RowFamily;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.util.List;
 
 /**

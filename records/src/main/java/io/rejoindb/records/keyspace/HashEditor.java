@@ -3,9 +3,14 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.SmallHashCodec;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.HashField;
-import io.rejoindb.store.EntryAnnotation;
 import io.rejoindb.store.RowKey;
+import io.rejoindb.store.entry.EntryAnnotation;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

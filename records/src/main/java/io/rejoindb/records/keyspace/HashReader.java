@@ -3,6 +3,10 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.SmallHashCodec;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowKey;

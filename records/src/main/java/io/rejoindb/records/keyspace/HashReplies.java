@@ -1,5 +1,8 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowCursor;

@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;

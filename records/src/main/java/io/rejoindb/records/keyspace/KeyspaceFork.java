@@ -3,6 +3,7 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.store.RowReader;
 import java.util.BitSet;
 import java.util.List;

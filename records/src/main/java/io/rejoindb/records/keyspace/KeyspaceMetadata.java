@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.store.RowReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

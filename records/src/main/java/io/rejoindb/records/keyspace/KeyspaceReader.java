@@ -7,6 +7,9 @@ import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.ConcatenatedCursor;
 import io.rejoindb.store.RowCursor;
@@ -300,7 +303,7 @@ public class KeyspaceReader {
             && resources.tryReserve(bytes + HEADROOM_BYTES));
   }
 
-  /** See {@link io.rejoindb.store.RowOverlay#tryCountCopy}. */
+  /** See {@link io.rejoindb.store.overlay.RowOverlay#tryCountCopy}. */
   boolean tryCountCopy(RowKey key, int length) {
     return false;
   }

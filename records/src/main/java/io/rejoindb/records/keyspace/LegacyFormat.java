@@ -1,14 +1,19 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.SlotTag;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LegacyFormat {
   /** Exists during the migration. It holds the next row key to scan, or nothing between scans. */
-  private static final RowKey POSITION_ROW =
-      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'u'));
+  private static final RowKey POSITION_ROW = MetadataRow.MIGRATION_POSITION.createKey();
 
   private static final byte[] BETWEEN_SCANS = {};
 

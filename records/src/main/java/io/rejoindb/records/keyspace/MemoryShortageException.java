@@ -1,5 +1,7 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.row.RecordLimits;
+
 /** The budget has no room for a reply now. The request is rolled back, and executed again later. */
 public final class MemoryShortageException extends RuntimeException {
   private static final long serialVersionUID = 1L;

@@ -2,8 +2,8 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.store.OwnershipRows;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.state.OwnershipRows;
 import org.jspecify.annotations.Nullable;
 
 /**

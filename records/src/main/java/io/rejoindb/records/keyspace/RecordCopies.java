@@ -2,7 +2,10 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.store.EntryAnnotation;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.store.entry.EntryAnnotation;
 
 /** Gives the value of a record to another key. */
 public final class RecordCopies {

@@ -1,5 +1,6 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.store.RowCursor;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.platform.memory.Reservation;
+import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.SnapshotPin;
 import org.jspecify.annotations.Nullable;

@@ -5,11 +5,11 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogEntry;
-import io.rejoindb.store.EntryPayload;
-import io.rejoindb.store.OwnershipRows;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.entry.EntryPayload;
+import io.rejoindb.store.state.OwnershipRows;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * ignore it. Only a task may write it.
  */
 public final class ReportedDisputeRow {
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'e'));
+  private static final RowKey KEY = MetadataRow.REPORTED_DISPUTES.createKey();
 
   private ReportedDisputeRow() {}
 

@@ -1,9 +1,9 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 record RetainedGenerations(long generation, long generationBytes, List<Long> generations) {
   static final RetainedGenerations NONE = new RetainedGenerations(0, 0, List.of());
 
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'o'));
+  private static final RowKey KEY = MetadataRow.RETAINED_TOKEN_GENERATIONS.createKey();
 
   static RetainedGenerations read(RowReader rows) {
     byte[] row = rows.getValue(KEY);

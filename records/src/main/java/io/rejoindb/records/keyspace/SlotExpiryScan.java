@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowKey;

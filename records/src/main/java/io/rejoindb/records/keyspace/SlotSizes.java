@@ -3,12 +3,15 @@ package io.rejoindb.records.keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.HashSlots;
-import io.rejoindb.store.RocksStateStore;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.rocks.RocksStateStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

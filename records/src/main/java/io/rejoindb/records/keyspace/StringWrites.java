@@ -1,5 +1,9 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.store.RowKey;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +19,7 @@ public record Timeline(List<EntryMark> earlierEnds, EntryMark last) {
   /** Bounds the row, which each writer's first entry rewrites, to 16 KiB. */
   public static final int MAX_EARLIER_WRITER_COUNT = 1024;
 
-  private static final RowKey EARLIER_ENDS_ROW =
-      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'w'));
+  private static final RowKey EARLIER_ENDS_ROW = MetadataRow.TIMELINE.createKey();
 
   public static Timeline read(RowReader rows) {
     byte[] row = rows.getValue(EARLIER_ENDS_ROW);

@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rejoindb.commands.reply.ReplyEncoder;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.SlotTag;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.RespVersion;

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.records.row.BigEndian;
+import io.rejoindb.records.row.SlotTag;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +52,7 @@ public final class TokenTable {
   private static final byte KIND_RUN = 'r';
 
   /** Holds the longest window, in milliseconds, of a leader without replicated settings. */
-  private static final RowKey LONGEST_WINDOW_ROW =
-      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'k'));
+  private static final RowKey LONGEST_WINDOW_ROW = MetadataRow.TOKEN_WINDOW.createKey();
 
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;

@@ -2,6 +2,9 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;

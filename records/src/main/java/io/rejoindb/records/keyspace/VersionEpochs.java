@@ -3,10 +3,11 @@ package io.rejoindb.records.keyspace;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.disk.LocalDisk;
-import io.rejoindb.store.RocksStoreFactory;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
+import io.rejoindb.store.overlay.RowOverlay;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -27,12 +28,10 @@ public final class VersionEpochs {
   private static final long MIN_ADOPTION_GAP = 1L << 36;
 
   /** Holds the id of the history that last started a range. */
-  private static final RowKey HISTORY_ROW =
-      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'h'));
+  private static final RowKey HISTORY_ROW = MetadataRow.VERSION_HISTORY.createKey();
 
   /** Holds the term of the last leader that has skipped versions. Without it, that is term 1. */
-  private static final RowKey TERM_ROW =
-      RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 't'));
+  private static final RowKey TERM_ROW = MetadataRow.VERSION_TERM.createKey();
 
   /**
    * Exceeds the versions in one leader's uncommitted entries. Half a range lasts 2 million terms.

@@ -4,7 +4,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.VersionEpochs;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
 import java.nio.ByteBuffer;
 
@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
  * would use up a range of versions. Earlier builds ignore it. Only a task may call these methods.
  */
 final class AnnouncedVersionRow {
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'v'));
+  private static final RowKey KEY = MetadataRow.ANNOUNCED_VERSION.createKey();
 
   private AnnouncedVersionRow() {}
 

@@ -2,7 +2,7 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
 import java.nio.ByteBuffer;
 
@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  * leader thus waits for the same groups, whatever its own files list. Earlier builds ignore it.
  */
 final class GroupIdLimitRow {
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'g'));
+  private static final RowKey KEY = MetadataRow.GROUP_ID_LIMIT.createKey();
 
   private GroupIdLimitRow() {}
 

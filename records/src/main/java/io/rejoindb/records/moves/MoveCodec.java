@@ -11,9 +11,9 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.records.keyspace.TokenTable;
-import io.rejoindb.store.OwnershipRows;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
+import io.rejoindb.store.state.OwnershipRows;
 
 /**
  * The encoding of {@link MoveRequest}s and {@link MoveReply}s: a type byte, and then the fields.

@@ -8,9 +8,9 @@ import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.store.OwnershipRows;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
+import io.rejoindb.store.state.OwnershipRows;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 final class NonOwnerRow {
   static final NonOwnerRow EMPTY = new NonOwnerRow(List.of());
 
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'n'));
+  private static final RowKey KEY = MetadataRow.NON_OWNERS.createKey();
 
   /** The claim or confirmation that assigned {@code epoch} to {@code slots}. */
   private record Survey(SlotSet slots, long epoch, BitSet nonOwnerIds) {

@@ -4,7 +4,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
-import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * methods.
  */
 final class Retirement {
-  private static final RowKey KEY = RowKey.of(RowFamily.METADATA.allocateKey(1).put((byte) 'r'));
+  private static final RowKey KEY = MetadataRow.RETIREMENT.createKey();
 
   private Retirement() {}
 

@@ -7,7 +7,7 @@ import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.command.Command;
 import io.rejoindb.records.keyspace.KeyspaceReader;
-import io.rejoindb.records.keyspace.LargeValue;
+import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,8 @@ package io.rejoindb.records.keyspace;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;

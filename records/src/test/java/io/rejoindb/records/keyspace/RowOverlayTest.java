@@ -3,13 +3,14 @@ package io.rejoindb.records.keyspace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;
-import io.rejoindb.store.SortedRows;
+import io.rejoindb.store.memory.SortedRows;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.rejoindb.records.keyspace;
 
-import static io.rejoindb.records.keyspace.ChunkedValue.CHUNK_BYTES;
+import static io.rejoindb.records.row.ChunkedValue.CHUNK_BYTES;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +9,12 @@ import io.rejoindb.config.GroupSettings;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
-import io.rejoindb.store.GroupState;
-import io.rejoindb.store.RocksStateStore;
-import io.rejoindb.store.RocksStoreFactory;
-import io.rejoindb.store.RowOverlay;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.store.overlay.RowOverlay;
+import io.rejoindb.store.rocks.RocksStateStore;
+import io.rejoindb.store.rocks.RocksStoreFactory;
+import io.rejoindb.store.state.GroupState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;

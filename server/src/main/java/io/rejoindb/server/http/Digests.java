@@ -4,7 +4,7 @@ import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.server.volume.ThreadedWitnessStorage;
-import io.rejoindb.store.DigestStatus;
+import io.rejoindb.store.rocks.DigestStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -17,7 +17,7 @@ import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.storage.CorruptLog;
-import io.rejoindb.store.GroupState;
+import io.rejoindb.store.state.GroupState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;

@@ -15,7 +15,7 @@ import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
-import io.rejoindb.store.GroupState;
+import io.rejoindb.store.state.GroupState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

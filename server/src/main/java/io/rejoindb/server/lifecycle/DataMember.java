@@ -52,7 +52,7 @@ import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
-import io.rejoindb.store.GroupState;
+import io.rejoindb.store.state.GroupState;
 import io.rejoindb.topology.Gossip;
 import io.rejoindb.topology.GossipTraffic;
 import io.rejoindb.topology.Topology;

@@ -25,7 +25,7 @@ import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.storage.state.StateStore;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import io.rejoindb.transport.Purpose;
 import java.io.Closeable;
 import java.io.IOException;

@@ -14,7 +14,7 @@ import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
-import io.rejoindb.store.GroupState;
+import io.rejoindb.store.state.GroupState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;

@@ -5,7 +5,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import io.rejoindb.transport.Credentials;
 import io.rejoindb.transport.UncachedDns;
 import java.io.PrintStream;

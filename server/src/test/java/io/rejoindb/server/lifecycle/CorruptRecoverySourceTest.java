@@ -9,7 +9,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.server.node.LifecycleEvent;
-import io.rejoindb.store.RocksStateStore;
+import io.rejoindb.store.rocks.RocksStateStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.DirectoryStream;

@@ -32,7 +32,7 @@ import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.log.LogOptions;
-import io.rejoindb.store.RocksStoreFactory;
+import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -15,7 +15,7 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.network.SimulatedNetwork;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRoot;
-import io.rejoindb.store.EntryPayload;
+import io.rejoindb.store.entry.EntryPayload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

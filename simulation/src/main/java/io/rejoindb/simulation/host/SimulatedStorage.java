@@ -17,7 +17,7 @@ import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.image.ImageUnavailableException;
-import io.rejoindb.store.MemoryRowStore;
+import io.rejoindb.store.memory.MemoryRowStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,11 +2,11 @@ package io.rejoindb.simulation.host;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.store.EntryPayload;
-import io.rejoindb.store.MemoryRowStore;
 import io.rejoindb.store.RowKey;
-import io.rejoindb.store.RowOverlay;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.entry.EntryPayload;
+import io.rejoindb.store.memory.MemoryRowStore;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;

@@ -1,4 +1,0 @@
-package io.rejoindb.records.keyspace;
-
-/** A value to stage, and the slot of the key that may store it. */
-public record LargeValue(int slot, byte[] content) {}

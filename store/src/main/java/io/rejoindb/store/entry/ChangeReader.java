@@ -1,0 +1,73 @@
+package io.rejoindb.store.entry;
+
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.Varints;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over encoded changes, without copying their values. */
+public final class ChangeReader {
+  private final byte[] encoded;
+  private final ByteBuffer changes;
+  private RowChange change = RowChange.delete(new RowKey(new byte[0]));
+  private int operandLength;
+
+  public ChangeReader(byte[] encoded, int offset) {
+    this.encoded = encoded;
+    changes = ByteBuffer.wrap(encoded).position(offset);
+  }
+
+  /** Returns the keys of up to {@code maxCount} further changes, without moving. */
+  public List<RowKey> peekKeys(int maxCount) {
+    ChangeReader lookahead = new ChangeReader(encoded, changes.position());
+    List<RowKey> keys = new ArrayList<>();
+    while (keys.size() < maxCount && lookahead.advance()) {
+      keys.add(lookahead.getHeader().key());
+    }
+    return keys;
+  }
+
+  /** Moves to the next change that the store applies, and returns false if there is none. */
+  public boolean advance() {
+    while (changes.hasRemaining() && changes.get(changes.position()) == EntryPayload.TAG_LOG_DATA) {
+      int length = Varints.readInt(changes.position(changes.position() + 1));
+      changes.position(changes.position() + length);
+    }
+    return advanceWithLogData();
+  }
+
+  boolean advanceWithLogData() {
+    if (!changes.hasRemaining()) {
+      return false;
+    }
+    byte tag = changes.get();
+    byte[] key = new byte[Varints.readInt(changes)];
+    changes.get(key);
+    change = new RowChange(tag, new RowKey(key), null);
+    operandLength =
+        tag == EntryPayload.TAG_DELETE || change.isLogData() ? 0 : Varints.readInt(changes);
+    changes.position(changes.position() + operandLength);
+    return true;
+  }
+
+  /** Returns the tag and key of the current change, without its operand. */
+  public RowChange getHeader() {
+    return change;
+  }
+
+  /** Returns a view of the value of the current change, or null unless that is a put. */
+  public @Nullable ByteBuffer wrapValue() {
+    return change.tag() == EntryPayload.TAG_PUT
+        ? changes.slice(changes.position() - operandLength, operandLength)
+        : null;
+  }
+
+  /** Returns the value of the current change, or the end of its range. */
+  public byte[] copyOperand() {
+    byte[] operand = new byte[operandLength];
+    changes.get(changes.position() - operandLength, operand);
+    return operand;
+  }
+}

@@ -1,0 +1,2 @@
+/** A store in memory, for the simulator. */
+package io.rejoindb.store.memory;

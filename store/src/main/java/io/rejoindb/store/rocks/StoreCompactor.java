@@ -1,0 +1,216 @@
+package io.rejoindb.store.rocks;
+
+import io.rejoindb.store.MetadataRow;
+import io.rejoindb.store.StoreException;
+import io.rejoindb.store.StoreLease;
+import io.rejoindb.store.entry.ChangeReader;
+import io.rejoindb.store.files.BlobCollectionTuner;
+import io.rejoindb.store.files.GarbageEstimator;
+import io.rejoindb.store.files.TombstoneCompactor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * Compacts the whole store in three cases that RocksDB leaves alone: most keys have been deleted
+ * and few writes follow, much of its size is garbage, or flushes have left many small blob files.
+ * Otherwise it runs the {@link TombstoneCompactor}.
+ */
+final class StoreCompactor {
+  static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final long MIN_RECLAIMED_BYTES = 1 << 20;
+  private static final long UNKNOWN = -1;
+  private static final int KEY_COUNT_DROP_FACTOR = 4;
+  private static final int MAX_GARBAGE_PERCENT = 40;
+  private static final int TOLERATED_BLOB_FILE_COUNT = 32;
+
+  /** A store tolerates a further blob file for this size, which bounds the rewriting per flush. */
+  private static final long STORE_BYTES_PER_BLOB_FILE = 2 << 20;
+
+  /** The pause after a compaction, as a multiple of its duration. */
+  private static final int PAUSE_FACTOR = 4;
+
+  private final RocksDB database;
+  private final RocksStateStore store;
+  private final TombstoneCompactor tombstones;
+  private final BlobCollectionTuner blobCollection;
+  private final GarbageEstimator garbage;
+  private final Thread thread =
+      Thread.ofPlatform().name("store-compactor").daemon().unstarted(this::run);
+  private final DigestRegistry digests;
+  private final StoreListener listener;
+  private final CompactRangeOptions options =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+
+  /** The highest key count since the last compaction. */
+  private final AtomicLong peakKeyCount = new AtomicLong();
+
+  /** Confined to the apply thread. */
+  private long bytesSinceSample;
+
+  /**
+   * The store at the first poll or after the last compaction. That size counts as live until those
+   * keys are gone, since a few large hashes, or tokens, can outweigh any number of transient keys.
+   */
+  private long baselineSizeBytes;
+
+  private long baselineKeyCount = UNKNOWN;
+
+  /** The sequence number at which the present deletions or garbage were first seen, or 0. */
+  private long deletionSequence;
+
+  StoreCompactor(
+      RocksDB database,
+      RocksStateStore store,
+      BlobCollectionTuner blobCollection,
+      DigestRegistry digests,
+      StoreListener listener) {
+    this.database = database;
+    this.store = store;
+    tombstones =
+        new TombstoneCompactor(database, TombstoneCompactor.MAX_BUDGET_BYTES, System::nanoTime);
+    this.blobCollection = blobCollection;
+    garbage = new GarbageEstimator(database, store::estimateRangeBytes);
+    this.digests = digests;
+    this.listener = listener;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Samples the key count, whose peak may be between two polls. */
+  void recordWrite(int byteCount) throws RocksDBException {
+    bytesSinceSample += byteCount;
+    if (bytesSinceSample > MIN_RECLAIMED_BYTES) {
+      bytesSinceSample = 0;
+      peakKeyCount.accumulateAndGet(readKeyCount(), Math::max);
+    }
+  }
+
+  void recordRangeDeletions(ChangeReader changes) {
+    garbage.recordRangeDeletions(changes);
+  }
+
+  /** Makes the thread release its lease soon. The store is closing. */
+  void cancel() {
+    options.setCanceled(true);
+    LockSupport.unpark(thread);
+  }
+
+  /** Frees native memory. The store has no lease any more. */
+  void close() {
+    options.close();
+  }
+
+  private void run() {
+    try (StoreLease _ = store.tryLease()) {
+      long pauseNanos = 0;
+      while (waitUnlessClosing(POLL_INTERVAL.toNanos() + pauseNanos)) {
+        long startNanos = System.nanoTime();
+        // A snapshot keeps deleted rows, and an idle store would never release it.
+        digests.releaseUnusedSnapshots(false);
+        compactIfDue();
+        pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
+      }
+    }
+  }
+
+  private boolean waitUnlessClosing(long nanos) {
+    if (!store.isClosing()) {
+      LockSupport.parkNanos(nanos);
+    }
+    return !store.isClosing();
+  }
+
+  void compactIfDue() {
+    try {
+      store.checkWritable();
+      long sizeBytes = store.getSizeBytes();
+      long keyCount = readKeyCount();
+      long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);
+      if (baselineKeyCount == UNKNOWN) {
+        baselineKeyCount = peakCount;
+        baselineSizeBytes = keyCount == 0 ? 0 : sizeBytes;
+      }
+      baselineSizeBytes =
+          keyCount * KEY_COUNT_DROP_FACTOR < baselineKeyCount
+              ? 0
+              : Math.min(baselineSizeBytes, sizeBytes);
+      boolean isMostlyDeleted =
+          sizeBytes > Math.max(MIN_RECLAIMED_BYTES, 2 * baselineSizeBytes)
+              && (keyCount * KEY_COUNT_DROP_FACTOR < peakCount || keyCount == 0);
+      boolean isFragmented =
+          database.getLongProperty("rocksdb.num-blob-files")
+              > TOLERATED_BLOB_FILE_COUNT + sizeBytes / STORE_BYTES_PER_BLOB_FILE;
+      long maxGarbageBytes = Math.max(MIN_RECLAIMED_BYTES, sizeBytes * MAX_GARBAGE_PERCENT / 100);
+      long garbageBytes = garbage.estimateGarbageBytes(maxGarbageBytes);
+      boolean hasGarbage = garbageBytes >= maxGarbageBytes;
+      long liveBytes =
+          isMostlyDeleted
+              ? Math.max(baselineSizeBytes, sizeBytes / (peakCount + 1) * keyCount)
+              : sizeBytes - garbageBytes;
+      if (!isMostlyDeleted && !hasGarbage) {
+        deletionSequence = 0;
+      } else if (deletionSequence == 0) {
+        deletionSequence = database.getLatestSequenceNumber();
+      }
+      boolean canCompact = !tombstones.hasSnapshotBefore(deletionSequence);
+      if ((isMostlyDeleted || isFragmented || hasGarbage)
+          && canCompact
+          && 2 * liveBytes < getAvailableBytes()) {
+        compactAllRows(true);
+        peakKeyCount.compareAndSet(peakCount, keyCount);
+        baselineSizeBytes = store.getSizeBytes();
+        baselineKeyCount = Math.max(peakKeyCount.get(), readKeyCount());
+      } else if (hasGarbage
+          && canCompact
+          && garbageBytes - garbage.getCountedGarbageBytes() > maxGarbageBytes / 2
+          && 2 * database.getLongProperty("rocksdb.live-sst-files-size") < getAvailableBytes()) {
+        // The live values do not fit twice. This frees the blob files that have none, and lets
+        // RocksDB collect the others a few at a time.
+        compactAllRows(false);
+      } else {
+        tombstones.compactFiles();
+      }
+    } catch (RocksDBException failure) {
+      // A cancellation or a full disk leaves the store intact. The next write reports a bad disk.
+      if (RocksFailures.hasCode(failure, Status.Code.Corruption)) {
+        listener.onFailure(RocksFailures.translateUnchecked(failure));
+      }
+    } catch (IOException failure) {
+      listener.onFailure(new StoreException(failure));
+    }
+  }
+
+  private void compactAllRows(boolean rewritesBlobs) throws RocksDBException {
+    blobCollection.setCollectingAll(rewritesBlobs);
+    try {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+      deletionSequence = 0;
+      garbage.forgetMeasuredRanges();
+    } finally {
+      blobCollection.setCollectingAll(false);
+    }
+  }
+
+  /** The key count is the first field of the metadata row. */
+  private long readKeyCount() throws RocksDBException {
+    byte[] row = database.get(MetadataRow.KEYSPACE.createKey().bytes());
+    return row == null ? 0 : ByteBuffer.wrap(row).getLong();
+  }
+
+  private long getAvailableBytes() {
+    return Path.of(database.getName()).toFile().getUsableSpace();
+  }
+}

@@ -1,0 +1,25 @@
+package io.rejoindb.store.rocks;
+
+import io.rejoindb.store.RowReader;
+
+/** Observes the stores that a {@link RocksStoreFactory} opens. */
+public interface StoreListener {
+  /**
+   * Called with the rows of a store before it opens, and before its applied index advances. An
+   * exception prevents that.
+   *
+   * @param isGroupStateNew whether the {@link GroupState} may differ from that of the last call
+   */
+  default void validateRows(RowReader rows, boolean isGroupStateNew) {}
+
+  void onOpened(RocksStateStore store);
+
+  /** The applied index has advanced. Called on the apply thread. */
+  void onApplied();
+
+  /** The store is about to wait for its leases, and then to close. */
+  void onClosing();
+
+  /** Computing a digest failed. */
+  void onFailure(RuntimeException failure);
+}

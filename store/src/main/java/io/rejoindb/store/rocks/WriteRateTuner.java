@@ -1,0 +1,102 @@
+package io.rejoindb.store.rocks;
+
+import io.rejoindb.store.files.BackgroundIoPacer;
+import io.rejoindb.store.files.BlobCollectionTuner;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.MutableDBOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Sizes the memtable to a few seconds of writes, so that the store is small while it is nearly idle
+ * and flushes large files while it is hot. Confined to the apply thread.
+ */
+final class WriteRateTuner {
+  private static final int MEMTABLE_SECONDS = 8;
+
+  /** One takes writes, one is being flushed, and one absorbs a slow flush. */
+  private static final int MIN_MEMTABLE_COUNT = 3;
+
+  /**
+   * The larger a memtable, the more updates of a key share a flush, and the more a crash replays.
+   */
+  static final long MAX_TOTAL_MEMTABLE_BYTES = MIN_MEMTABLE_COUNT * (256L << 20);
+
+  /** From this memtable size on, one compaction at a time does not keep up in a large store. */
+  private static final long HOT_MEMTABLE_BYTES = 64 << 20;
+
+  private static final int MAX_BACKGROUND_JOB_COUNT = 4;
+  private static final long MIN_BASE_LEVEL_BYTES = 256 << 20;
+
+  /** A larger base level saves a whole level, in which every scan would seek. */
+  private static final int MEMTABLES_PER_BASE_LEVEL = 16;
+
+  private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final RocksDB database;
+  private final BackgroundIoPacer pacer;
+  private final BlobCollectionTuner blobCollection;
+  private final long totalMemtableBytes;
+  private long memtableBytes = RocksOptions.MIN_MEMTABLE_BYTES;
+  private long windowStartNanos = System.nanoTime();
+  private long windowBytes;
+
+  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer, MemoryPlan memory) {
+    totalMemtableBytes = memory.memtableBytes();
+    this.pacer = pacer;
+    this.database = database;
+    blobCollection = new BlobCollectionTuner(database);
+  }
+
+  BlobCollectionTuner getBlobCollection() {
+    return blobCollection;
+  }
+
+  void recordWrite(long length) {
+    windowBytes += length;
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = Math.max(1, nowNanos - windowStartNanos);
+    if (windowBytes < memtableBytes && elapsedNanos < SHRINK_WINDOW_NANOS) {
+      return;
+    }
+    long bytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
+    long targetBytes =
+        Math.clamp(
+            Long.highestOneBit(MEMTABLE_SECONDS * bytesPerSecond),
+            RocksOptions.MIN_MEMTABLE_BYTES,
+            Math.min(4 * memtableBytes, totalMemtableBytes / MIN_MEMTABLE_COUNT));
+    if (targetBytes > memtableBytes
+        || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
+      resizeMemtable(targetBytes);
+    }
+    pacer.setWriteRate(bytesPerSecond);
+    blobCollection.updateAgeCutoff();
+    windowStartNanos = nowNanos;
+    windowBytes = 0;
+  }
+
+  private void resizeMemtable(long targetBytes) {
+    boolean isHot = targetBytes >= HOT_MEMTABLE_BYTES;
+    int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
+    // Once the memtable cannot grow, more files in level 0 keep the compactions few.
+    boolean isLargest = targetBytes == totalMemtableBytes / MIN_MEMTABLE_COUNT;
+    int level0FileCount = (isLargest ? 2 : 1) * RocksOptions.LEVEL0_FILE_COUNT;
+    try {
+      database.setOptions(
+          MutableColumnFamilyOptions.builder()
+              .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
+              .setArenaBlockSize(targetBytes / 8)
+              .setMaxWriteBufferNumber(
+                  (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
+              .setMaxBytesForLevelBase(
+                  Math.max(MIN_BASE_LEVEL_BYTES, MEMTABLES_PER_BASE_LEVEL * targetBytes))
+              .setLevel0FileNumCompactionTrigger(level0FileCount)
+              .build());
+      database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
+      memtableBytes = targetBytes;
+    } catch (RocksDBException _) {
+      // Only saving the options file can fail. The next write reports a disk that is full or bad.
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The store on RocksDB: it applies entries, serves snapshots and computes digests. */
+package io.rejoindb.store.rocks;
