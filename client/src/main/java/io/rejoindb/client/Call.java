@@ -7,6 +7,7 @@ import io.rejoindb.resp.RespEncoder;
 import java.lang.System.Logger.Level;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,16 @@ final class Call<T> implements Request {
   private static final System.Logger LOGGER = System.getLogger(RejoinClient.class.getName());
   private static final byte[] ONCE_COMMAND = Arguments.encode("RJ.ONCE");
 
+  private static final Pattern UNKNOWN_COMMAND_ERROR =
+      Pattern.compile("^ERR (unknown|unsupported) command|is not a command that");
+
   /** The wall clock ends the retries only if it is this far past the deadline. */
   private static final long WALL_CLOCK_TOLERANCE_MILLIS = 1_000;
 
   final Command<T> command;
   final int slot;
   final long deadlineNanos;
-  final long startNanos = System.nanoTime();
+  final long startNanos;
 
   /** Is set before the submission of a call that must reach this group, whoever owns its slot. */
   @Nullable Integer groupId;
@@ -55,13 +59,23 @@ final class Call<T> implements Request {
   private boolean isDone;
 
   Call(Command<T> command, Callback<? super T> callback, long timeoutNanos) {
+    this(command, callback, timeoutNanos, System.nanoTime(), System.currentTimeMillis());
+  }
+
+  Call(
+      Command<T> command,
+      Callback<? super T> callback,
+      long timeoutNanos,
+      long startNanos,
+      long startMillis) {
+    this.startNanos = startNanos;
     this.command = command;
     this.callback = callback;
     this.deadlineNanos = startNanos + timeoutNanos;
     this.slot = command.computeSlot();
     this.token = command.token;
-    this.deadlineMillis = System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
-    this.ownerCheck = command.hasExplicitSlot() ? new OwnerCheck(slot) : null;
+    this.deadlineMillis = startMillis + TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+    this.ownerCheck = command.needsOwnerCheck() ? new OwnerCheck(slot) : null;
   }
 
   TrafficClass getTrafficClass() {
@@ -184,7 +198,7 @@ final class Call<T> implements Request {
   }
 
   private void recordAnswer() {
-    getShedder().getBacklog(getTrafficClass()).recordAnswer(System.nanoTime() - startNanos);
+    getShedder().getBacklog(getTrafficClass()).recordAnswer(getRouter().getNanos() - startNanos);
   }
 
   private void onErrorReply(Connection connection, Reply.SimpleError error) {
@@ -216,22 +230,28 @@ final class Call<T> implements Request {
           getRouter().retryAfterBackoff(this);
         }
       }
-      case "WRONGTYPE", "TXNABORT" -> {
-        // The command ran. With a token this is the result of its only run.
-        hasAmbiguousAttempt = false;
-        onFinalError(error);
-      }
       case "TOKENREUSED" -> {
         recordAnswer();
         complete(() -> callback.onFailure(new TokenReusedException(command)));
       }
-      default -> onFinalError(error);
+      default -> {
+        hasAmbiguousAttempt &= !isResultOfEveryAttempt(error);
+        recordAnswer();
+        fail(new ErrorReplyException(error));
+      }
     }
   }
 
-  private void onFinalError(Reply.SimpleError error) {
-    recordAnswer();
-    fail(new ErrorReplyException(error));
+  /**
+   * Returns whether {@code error} is the result of the token's only run, or one that the request
+   * gets from any server. Another leader may know other commands, or other users.
+   */
+  private static boolean isResultOfEveryAttempt(Reply.SimpleError error) {
+    return switch (error.code()) {
+      case "WRONGTYPE", "TXNABORT", "SLOTSCHANGED" -> true;
+      case "ERR" -> !UNKNOWN_COMMAND_ERROR.matcher(error.message()).find();
+      default -> false;
+    };
   }
 
   @Override
@@ -291,7 +311,7 @@ final class Call<T> implements Request {
     return command + " " + reason + (cause == null ? "" : ": " + cause.getMessage());
   }
 
-  private boolean mayBeApplied() {
+  boolean mayBeApplied() {
     return command.kind != Command.Kind.READ && (isInFlight || hasAmbiguousAttempt);
   }
 

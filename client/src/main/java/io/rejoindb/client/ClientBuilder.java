@@ -104,13 +104,23 @@ public final class ClientBuilder {
 
   /** Returns a client. It opens no connection before its first call. */
   public RejoinClient build() {
+    return new RejoinClient(
+        createSettings(), new ClusterIdentity(clusterId, watermarks), ioThreadCount);
+  }
+
+  /**
+   * Returns a factory of engines, for a proxy with its own event loops. It ignores {@link
+   * #ioThreadCount} and {@link #maxQueuedCalls}.
+   */
+  public EngineFactory buildEngineFactory() {
+    return new EngineFactory(createSettings(), new ClusterIdentity(clusterId, watermarks));
+  }
+
+  private ClientSettings createSettings() {
     if (seedSupplier == null) {
       throw new IllegalStateException("seeds must be set before build()");
     }
-    return new RejoinClient(
-        new ClientSettings(seedSupplier, authRequest, sslContext, timeout, maxQueuedCalls),
-        new ClusterIdentity(clusterId, watermarks),
-        ioThreadCount);
+    return new ClientSettings(seedSupplier, authRequest, sslContext, timeout, maxQueuedCalls);
   }
 
   private static int checkPositive(String name, int value) {

@@ -1,21 +1,46 @@
 package io.rejoindb.client;
 
 import io.netty.handler.ssl.SslContext;
+import io.rejoindb.resp.RespVersion;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a {@link ClientBuilder} that I/O threads use. */
+/**
+ * The values of a {@link ClientBuilder} that I/O threads use.
+ *
+ * @param shedsLoad false if the caller applies backpressure, so that no call is refused for load
+ */
 record ClientSettings(
     Supplier<? extends Collection<String>> seedSupplier,
     byte @Nullable [][] authRequest,
     @Nullable SslContext sslContext,
     Duration timeout,
-    int maxQueuedCalls) {
+    int maxQueuedCalls,
+    boolean shedsLoad,
+    RespVersion version,
+    long maxReplyBytes) {
 
   /** Half the server's default token window, so that no retry outlives its token. */
   private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
+
+  ClientSettings(
+      Supplier<? extends Collection<String>> seedSupplier,
+      byte @Nullable [][] authRequest,
+      @Nullable SslContext sslContext,
+      Duration timeout,
+      int maxQueuedCalls) {
+    this(
+        seedSupplier,
+        authRequest,
+        sslContext,
+        timeout,
+        maxQueuedCalls,
+        true,
+        RespVersion.RESP2,
+        Long.MAX_VALUE);
+  }
 
   static Duration checkTimeout(Duration timeout) {
     if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {

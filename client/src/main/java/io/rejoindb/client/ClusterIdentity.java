@@ -1,6 +1,7 @@
 package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,18 @@ import org.jspecify.annotations.Nullable;
 /** The pinned cluster id and the watermarks, shared by all I/O threads of a client. */
 final class ClusterIdentity {
   static final byte[][] WATERMARK_REQUEST = Arguments.encodeAll("RJ.WATERMARK");
+
+  private static final byte[][] RESP3_REQUEST = Arguments.encodeAll("HELLO", "3");
+
+  /** Concurrent calls have no order, so one refused write need not stop the others. */
+  private static final byte[][] CAPABILITIES_REQUEST =
+      Arguments.encodeAll(
+          "CLIENT",
+          "CAPA",
+          "independent-writes",
+          "group-redirects",
+          "feed-progress",
+          "elapsed-time");
 
   /** Separates the history id of a saved watermark from the ranges of {@link #slotEpochs}. */
   private static final String RANGES_SEPARATOR = "/";
@@ -84,17 +97,10 @@ final class ClusterIdentity {
   }
 
   /** Returns the handshake for a member of a group, with that group's watermark if there is one. */
-  List<byte[][]> createHandshake(int groupId) {
-    // Concurrent calls have no order, so one refused write need not stop the others.
-    return List.of(
-        createSessionRequest(groupId),
-        Arguments.encodeAll(
-            "CLIENT",
-            "CAPA",
-            "independent-writes",
-            "group-redirects",
-            "feed-progress",
-            "elapsed-time"));
+  List<byte[][]> createHandshake(int groupId, RespVersion version) {
+    return version == RespVersion.RESP2
+        ? List.of(createSessionRequest(groupId), CAPABILITIES_REQUEST)
+        : List.of(RESP3_REQUEST, createSessionRequest(groupId), CAPABILITIES_REQUEST);
   }
 
   byte[][] createSessionRequest(int groupId) {

@@ -18,8 +18,17 @@ public final class Command<T> {
   enum Kind {
     READ,
     EXACTLY_ONCE_WRITE,
+    /** An {@code RJ.ONCE} of the caller, which is repeated as it is. */
+    ENCLOSED_WRITE,
     AT_MOST_ONCE_WRITE
   }
+
+  /**
+   * A slot that is given, and not computed from the command's key.
+   *
+   * @param needsOwnerCheck whether the command has no key, so that any group would execute it
+   */
+  private record Target(int slot, boolean needsOwnerCheck) {}
 
   private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
@@ -29,7 +38,7 @@ public final class Command<T> {
   final byte @Nullable [] token;
   final @Nullable Duration timeout;
   private final boolean hasLargeReply;
-  private final @Nullable Integer slot;
+  private final @Nullable Target target;
 
   private Command(
       byte[][] arguments,
@@ -38,7 +47,7 @@ public final class Command<T> {
       byte @Nullable [] token,
       @Nullable Duration timeout,
       boolean hasLargeReply,
-      @Nullable Integer slot) {
+      @Nullable Target target) {
     if (arguments.length < (kind == Kind.READ ? 1 : 2)) {
       throw new IllegalArgumentException("arguments must start with a command name and a key");
     }
@@ -48,7 +57,7 @@ public final class Command<T> {
     this.token = token;
     this.timeout = timeout;
     this.hasLargeReply = hasLargeReply;
-    this.slot = slot;
+    this.target = target;
   }
 
   /** Returns any read command. {@code arguments} starts with the command name and its first key. */
@@ -67,10 +76,18 @@ public final class Command<T> {
     return new Command<>(arguments, kind, decoder, null, null, false, null);
   }
 
+  /** Returns the command of {@link RoutingEngine#submit}. */
+  static Command<Reply> createRouted(byte[][] arguments, int slot, boolean isWrite) {
+    Kind writeKind = hasName(arguments, "RJ.ONCE") ? Kind.ENCLOSED_WRITE : Kind.EXACTLY_ONCE_WRITE;
+    Target target = new Target(Objects.checkIndex(slot, HashSlots.SLOT_COUNT), false);
+    return new Command<>(
+        arguments, isWrite ? writeKind : Kind.READ, Function.identity(), null, null, false, target);
+  }
+
   /** Returns a copy with its own timeout, which covers all attempts. */
   public Command<T> withTimeout(Duration timeout) {
     Duration checkedTimeout = ClientSettings.checkTimeout(timeout);
-    return new Command<>(arguments, kind, decoder, token, checkedTimeout, hasLargeReply, slot);
+    return new Command<>(arguments, kind, decoder, token, checkedTimeout, hasLargeReply, target);
   }
 
   /**
@@ -80,7 +97,7 @@ public final class Command<T> {
   public Command<T> withToken(byte[] token) {
     checkIsWrite();
     return new Command<>(
-        arguments, Kind.EXACTLY_ONCE_WRITE, decoder, token, timeout, hasLargeReply, slot);
+        arguments, Kind.EXACTLY_ONCE_WRITE, decoder, token, timeout, hasLargeReply, target);
   }
 
   /** Like {@link #withToken(byte[])}, with the UTF-8 encoding of {@code token}. */
@@ -95,12 +112,12 @@ public final class Command<T> {
   public Command<T> withoutToken() {
     checkIsWrite();
     return new Command<>(
-        arguments, Kind.AT_MOST_ONCE_WRITE, decoder, null, timeout, hasLargeReply, slot);
+        arguments, Kind.AT_MOST_ONCE_WRITE, decoder, null, timeout, hasLargeReply, target);
   }
 
   /** Returns a copy that uses an I/O thread for large messages, where it delays no small ones. */
   public Command<T> withLargeReply() {
-    return new Command<>(arguments, kind, decoder, token, timeout, true, slot);
+    return new Command<>(arguments, kind, decoder, token, timeout, true, target);
   }
 
   /**
@@ -117,30 +134,36 @@ public final class Command<T> {
         token,
         timeout,
         hasLargeReply,
-        Objects.checkIndex(slot, HashSlots.SLOT_COUNT));
+        new Target(Objects.checkIndex(slot, HashSlots.SLOT_COUNT), true));
   }
 
   /** Returns a copy whose result is the reply itself. */
   Command<Reply> withoutDecoder() {
-    return new Command<>(arguments, kind, Function.identity(), token, timeout, hasLargeReply, slot);
+    return new Command<>(
+        arguments, kind, Function.identity(), token, timeout, hasLargeReply, target);
   }
 
-  boolean hasExplicitSlot() {
-    return slot != null;
+  boolean needsOwnerCheck() {
+    return target != null && target.needsOwnerCheck;
   }
 
+  /** Returns the key by which the command is routed. */
   byte[] getKey() {
+    if (target != null) {
+      return SlotKeys.getKey(target.slot);
+    }
     if (arguments.length < 2) {
       throw new IllegalArgumentException(this + " has no key, and needs withSlot");
     }
-    boolean hasKeyAtIndexTwo = arguments.length > 2 && (hasName("MSETEX") || hasName("MEMORY"));
+    boolean hasKeyAtIndexTwo =
+        arguments.length > 2 && (hasName(arguments, "MSETEX") || hasName(arguments, "MEMORY"));
     return arguments[hasKeyAtIndexTwo ? 2 : 1];
   }
 
-  private boolean hasName(String name) {
+  private static boolean hasName(byte[][] arguments, String name) {
     return arguments[0].length == name.length()
         && (arguments[0][0] & ~0x20) == name.charAt(0)
-        && toString().equalsIgnoreCase(name);
+        && new String(arguments[0], UTF_8).equalsIgnoreCase(name);
   }
 
   /** Returns whether the request or its expected reply is large. */
@@ -157,7 +180,7 @@ public final class Command<T> {
   }
 
   int computeSlot() {
-    return slot != null ? slot : HashSlots.computeSlot(getKey());
+    return target != null ? target.slot : HashSlots.computeSlot(getKey());
   }
 
   private void checkIsWrite() {

@@ -1,19 +1,16 @@
 package io.rejoindb.client;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,11 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_BATCH_BYTES = 64 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
   private static final int MIN_BACKLOG_COUNT = 16;
 
   /** The connect timeout of each IP address of a name but the last. */
   private static final int NEXT_ADDRESS_DELAY_MILLIS = 1_000;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 30_000;
 
   /** At this rate, the largest request takes about the longest timeout. */
   private static final long MIN_UPLOAD_BYTES_PER_SECOND = 50_000;
@@ -43,7 +41,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   final ServerAddress address;
   private final IoContext context;
   private final BiConsumer<Connection, Throwable> closeListener;
-  private final ReplyReader replyReader = new ReplyReader();
+  private final ReplyReader replyReader;
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
   private final ArrayDeque<Request> priorityRequests = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
@@ -53,7 +51,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private int pendingHandshakeReplyCount;
   private boolean isFlushScheduled;
   private boolean isClosed;
-  private long lastProgressNanos = System.nanoTime();
+  private long lastProgressNanos;
   private long handshakeEndNanos;
   private long lastElapsedReportNanos;
 
@@ -62,6 +60,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.context = context;
     this.address = address;
     this.closeListener = closeListener;
+    this.replyReader = new ReplyReader(context.settings().maxReplyBytes());
+    this.lastProgressNanos = context.getNanos();
   }
 
   /**
@@ -77,10 +77,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   void open(List<byte[][]> handshake, UnaryOperator<List<InetAddress>> selector) {
     // Connecting in a later task keeps a synchronous failure from re-entering the caller.
     context
-        .resources()
-        .getHostResolver()
+        .host()
         .resolveHost(address.host())
-        .thenAcceptAsync(ips -> connect(selector.apply(ips), handshake), context.eventLoop())
+        .thenAcceptAsync(
+            ips -> connect(selector.apply(ips), handshake), context.host().getEventLoop())
         .exceptionallyAsync(
             failure -> {
               close(
@@ -88,26 +88,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                       "cannot connect to " + address + ": " + failure.getMessage(), failure));
               return null;
             },
-            context.eventLoop());
+            context.host().getEventLoop());
   }
 
-  @SuppressWarnings("deprecation") // Netty 4.1 lacks RECVBUF_ALLOCATOR.
   private void connect(List<InetAddress> ips, List<byte[][]> handshake) {
     if (isClosed) {
       return;
     }
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(context.eventLoop())
-            .channel(context.resources().getChannelClass())
-            .option(
-                ChannelOption.RCVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(2048, 2048, MAX_READ_BYTES))
-            .handler(new ChannelInboundHandlerAdapter());
-    if (ips.size() > 1) {
-      bootstrap.option(ChannelOption.CONNECT_TIMEOUT_MILLIS, NEXT_ADDRESS_DELAY_MILLIS);
-    }
-    ChannelFuture connectFuture = bootstrap.connect(ips.get(0), address.port());
+    ChannelFuture connectFuture =
+        context
+            .host()
+            .connectChannel(
+                new InetSocketAddress(ips.get(0), address.port()),
+                ips.size() > 1 ? NEXT_ADDRESS_DELAY_MILLIS : CONNECT_TIMEOUT_MILLIS);
     channel = connectFuture.channel();
     pendingHandshakeReplyCount =
         handshake.size() + (context.settings().authRequest() == null ? 0 : 1);
@@ -157,7 +150,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (reply instanceof Reply.SimpleError error) {
       close(new ErrorReplyException(error));
     } else if (--pendingHandshakeReplyCount == 0) {
-      handshakeEndNanos = System.nanoTime();
+      handshakeEndNanos = context.getNanos();
       lastElapsedReportNanos = handshakeEndNanos;
       scheduleFlush();
     }
@@ -175,7 +168,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void enqueueRequest(ArrayDeque<Request> queue, Request request) {
     if (getPendingCount() == 0) {
-      lastProgressNanos = System.nanoTime();
+      lastProgressNanos = context.getNanos();
     }
     queue.add(request);
     scheduleFlush();
@@ -184,7 +177,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      context.eventLoop().execute(flushTask);
+      context.host().getEventLoop().execute(flushTask);
     }
   }
 
@@ -210,8 +203,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** A call that cannot be encoded fails alone. One that is overdue awaits the deadline scan. */
   private void sendBatch(Channel ready) {
     ByteBuf batch = ready.alloc().ioBuffer(Math.min(MAX_BATCH_BYTES, 256 * unsent.size()));
-    long nowNanos = System.nanoTime();
-    long nowMillis = System.currentTimeMillis();
+    long nowNanos = context.getNanos();
+    long nowMillis = context.host().getWallClockMillis();
     for (; !unsent.isEmpty() && batch.readableBytes() < MAX_BATCH_BYTES; unsent.remove()) {
       Request request = unsent.element();
       int batchBytes = batch.writerIndex();
@@ -329,12 +322,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf in) {
-    lastProgressNanos = System.nanoTime();
+    lastProgressNanos = context.getNanos();
     try {
       for (Reply reply; !isClosed && (reply = readReply(in)) != null; ) {
         Request request = inFlight.peek();
         if (request == null) {
           throw new IOException(address + " sent a reply without a request: " + reply);
+        }
+        if (replyReader.wasSkipped() && request instanceof Call<?> call) {
+          call.fail("got a reply of over " + context.settings().maxReplyBytes() + " bytes", null);
         }
         Reply merged = request.mergeReply(reply);
         if (merged != null) {

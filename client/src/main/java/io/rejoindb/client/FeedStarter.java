@@ -1,5 +1,7 @@
 package io.rejoindb.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.ChangeBatch;
@@ -94,7 +96,8 @@ final class FeedStarter {
           first < coveredSlots.length() ? coveredSlots.nextSetBit(first) : HashSlots.SLOT_COUNT;
       replies.add(
           submitter.apply(
-              ChangeFeed.createCommand(SlotKeys.getKey((first + end) / 2), "NOW", 0, copySlot)));
+              ChangeFeed.createCommand(
+                  new String(SlotKeys.getKey((first + end) / 2), US_ASCII), "NOW", 0, copySlot)));
       first = coveredSlots.nextClearBit(end);
     }
     return replies;

@@ -77,7 +77,7 @@ final class GroupConnections {
 
   private Connection openConnection(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
-    connection.open(context.identity().createHandshake(groupId));
+    connection.open(context.identity().createHandshake(groupId, context.settings().version()));
     // After this request, a leader that hands over redirects at once, and a standby holds calls
     // that arrive before it knows of the change.
     connection.send(Request.createInternal(GroupRefresher.STANDBY_REQUEST, reply -> {}));
@@ -87,7 +87,7 @@ final class GroupConnections {
 
   /** Prefers the fewest pending requests, and then the latest progress. */
   Optional<Connection> findLeaderConnection() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     return leaderConnections.values().stream()
         .min(
             Comparator.comparingInt(Connection::getPendingCount)

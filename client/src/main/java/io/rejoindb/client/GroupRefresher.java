@@ -1,7 +1,6 @@
 package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,11 +20,11 @@ final class GroupRefresher {
    */
   private static final long MIN_STANDBY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final ClusterIdentity identity;
+  private final IoContext context;
   private final GroupConnections connections;
   private final long maxDelayNanos;
-  private long lastCallNanos = System.nanoTime();
-  private long nextStandbyRefreshNanos = System.nanoTime();
+  private long lastCallNanos;
+  private long nextStandbyRefreshNanos;
   private long deadlineNanos;
   private boolean isStale;
 
@@ -37,8 +36,10 @@ final class GroupRefresher {
 
   private long repeatDeadlineNanos;
 
-  GroupRefresher(ClusterIdentity identity, GroupConnections connections, int groupCount) {
-    this.identity = identity;
+  GroupRefresher(IoContext context, GroupConnections connections, int groupCount) {
+    this.context = context;
+    this.lastCallNanos = context.getNanos();
+    this.nextStandbyRefreshNanos = lastCallNanos;
     this.connections = connections;
     this.maxDelayNanos = Math.max(MIN_DELAY_NANOS, groupCount * DELAY_NANOS_PER_GROUP);
   }
@@ -55,7 +56,7 @@ final class GroupRefresher {
   void markStale() {
     if (!isStale) {
       isStale = true;
-      deadlineNanos = System.nanoTime() + maxDelayNanos;
+      deadlineNanos = context.getNanos() + maxDelayNanos;
     }
   }
 
@@ -85,7 +86,7 @@ final class GroupRefresher {
         preferredConnection.hasBacklog()
             ? connections.selectRefreshConnection(preferredConnection.address)
             : preferredConnection;
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     if (lastEndedSequence == lastSentSequence) {
       repeatDeadlineNanos = nowNanos + maxDelayNanos;
     }
@@ -98,7 +99,9 @@ final class GroupRefresher {
     if (nowNanos - nextStandbyRefreshNanos >= 0) {
       nextStandbyRefreshNanos =
           nowNanos
-              + ThreadLocalRandom.current()
+              + context
+                  .host()
+                  .getRandom()
                   .nextLong(MIN_STANDBY_INTERVAL_NANOS, 3 * MIN_STANDBY_INTERVAL_NANOS);
       connection.send(Request.createInternal(STANDBY_REQUEST, this::onStandbyReply));
     }
@@ -127,7 +130,7 @@ final class GroupRefresher {
             ClusterIdentity.WATERMARK_REQUEST,
             reply -> {
               endRefresh(sequence);
-              identity.recordWatermark(reply);
+              context.identity().recordWatermark(reply);
             },
             () -> {
               endRefresh(sequence);

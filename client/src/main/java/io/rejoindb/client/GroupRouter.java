@@ -22,7 +22,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private static final int MAX_BACKOFF_SHIFT = 8;
   private static final int MAX_OVERLOAD_RETRIES = 1024;
 
-  final TokenGenerator tokenGenerator = new TokenGenerator();
+  final TokenGenerator tokenGenerator;
   final LoadShedder shedder;
   final SlotRouter slotRouter;
 
@@ -44,7 +44,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
-  private long nextProbeNanos = System.nanoTime();
+  private long nextProbeNanos;
 
   GroupRouter(
       IoContext context,
@@ -56,11 +56,13 @@ final class GroupRouter implements LeaderSearch.Listener {
     this.groupId = layout.groupId();
     this.slotRouter = slotRouter;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
-    this.refresher = new GroupRefresher(context.identity(), connections, groupCount);
+    this.refresher = new GroupRefresher(context, connections, groupCount);
     // The shedder has admitted these calls, by traffic class.
     this.awaitingLeader = new CallQueue(Integer.MAX_VALUE);
     this.inBackoff = new CallQueue(Integer.MAX_VALUE);
     this.shedder = shedder;
+    this.tokenGenerator = new TokenGenerator(context.host().createUniqueId());
+    this.nextProbeNanos = context.getNanos();
     this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
   }
 
@@ -70,6 +72,10 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   int getGroupId() {
     return groupId;
+  }
+
+  long getNanos() {
+    return context.getNanos();
   }
 
   ClusterIdentity getIdentity() {
@@ -117,7 +123,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Retries {@code call} after an exponential backoff, or as soon as the leader changes. */
   void retryAfterBackoff(Call<?> call) {
     inBackoff.addOrFail(call);
-    startSearchIfDue(System.nanoTime());
+    startSearchIfDue(context.getNanos());
     int attemptCount = call.getFailedAttemptCount();
     Runnable retry =
         () -> {
@@ -127,19 +133,20 @@ final class GroupRouter implements LeaderSearch.Listener {
           }
         };
     long backoffMillis = 1L << Math.min(attemptCount, MAX_BACKOFF_SHIFT);
-    context.eventLoop().schedule(retry, backoffMillis, TimeUnit.MILLISECONDS);
+    context.scheduleTask(TimeUnit.MILLISECONDS.toNanos(backoffMillis), retry);
   }
 
   /** A brief overload is retried. In a lasting one, retries would multiply the load. */
   boolean canRetryOverload() {
-    return !shedder.isShedding() && inBackoff.getSize() < MAX_OVERLOAD_RETRIES;
+    return !context.settings().shedsLoad()
+        || (!shedder.isShedding() && inBackoff.getSize() < MAX_OVERLOAD_RETRIES);
   }
 
   void onCallSucceeded(ServerAddress source) {
     refresher.onCallSucceeded();
     isLeaderConfirmed = isLeaderConfirmed || source.equals(leader);
     if (search != null && source.equals(leader)) {
-      context.probeDelay().recordNeedlessProbe(System.nanoTime());
+      context.probeDelay().recordNeedlessProbe(context.getNanos());
       postponeSearch();
     }
   }
@@ -170,7 +177,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     routingFailure = null;
     setLeader(address);
     isLeaderConfirmed = true;
-    connections.closeStaleConnections(System.nanoTime());
+    connections.closeStaleConnections(context.getNanos());
   }
 
   @Override
@@ -201,7 +208,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     isLeaderConfirmed = false;
     stopSearch(); // It would never probe the former leader.
     connections.onLeaderChanged();
-    shedder.onLeaderChanged(System.nanoTime());
+    shedder.onLeaderChanged(context.getNanos());
     if (address != null) {
       awaitingLeader.drainTo(this::route);
       inBackoff.drainTo(this::route);
@@ -222,7 +229,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   }
 
   private void postponeSearch() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     stopSearch();
     nextProbeNanos = nowNanos + context.probeDelay().getNanos(nowNanos);
   }
@@ -241,7 +248,9 @@ final class GroupRouter implements LeaderSearch.Listener {
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
     }
-    shedder.updateLimit(nowNanos);
+    if (context.settings().shedsLoad()) {
+      shedder.updateLimit(nowNanos);
+    }
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
     if (refresher.isOverdue(nowNanos)) {

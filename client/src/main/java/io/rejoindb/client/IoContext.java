@@ -1,12 +1,23 @@
 package io.rejoindb.client;
 
-import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
 
-/** What the objects that are confined to one I/O thread have in common. */
+/** What the objects that are confined to one event loop have in common. */
 record IoContext(
-    EventLoop eventLoop,
-    IoResources resources,
+    EngineHost host,
     ClientSettings settings,
     ClusterIdentity identity,
     ProbeBudget probeBudget,
-    ProbeDelay probeDelay) {}
+    ProbeDelay probeDelay) {
+  IoContext(EngineHost host, ClientSettings settings, ClusterIdentity identity) {
+    this(host, settings, identity, new ProbeBudget(), new ProbeDelay(host.getNanos()));
+  }
+
+  long getNanos() {
+    return host.getNanos();
+  }
+
+  void scheduleTask(long delayNanos, Runnable task) {
+    host.getEventLoop().schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+  }
+}

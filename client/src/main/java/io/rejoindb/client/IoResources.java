@@ -1,6 +1,5 @@
 package io.rejoindb.client;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -9,28 +8,18 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.rejoindb.dns.HostResolver;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The threads of one client. All are daemon threads, and start on first use. */
 final class IoResources implements AutoCloseable {
-  private static final Duration MIN_LOOKUP_INTERVAL = Duration.ofMillis(200);
-
   /** Each has one event loop. */
   private final List<EventLoopGroup> eventLoopGroups = new ArrayList<>();
 
-  private final ExecutorService lookupExecutor =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("rejoindb-client-lookup", true));
-  private final HostResolver hostResolver =
-      new HostResolver(new CacheBypassingNameService(), MIN_LOOKUP_INTERVAL);
+  private final LookupThreads lookups = new LookupThreads();
 
   /** {@code threadEndListener} runs last on each I/O thread, also if an error has ended it. */
   IoResources(int ioThreadCount, Consumer<EventLoop> threadEndListener) {
@@ -61,27 +50,17 @@ final class IoResources implements AutoCloseable {
     return new NioEventLoopGroup(1, threadFactory);
   }
 
-  List<EventLoop> getEventLoops() {
-    return eventLoopGroups.stream().map(EventLoopGroup::next).toList();
-  }
-
-  Class<? extends Channel> getChannelClass() {
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
-  }
-
-  HostResolver getHostResolver() {
-    return hostResolver;
-  }
-
-  /** Returns the executor for the seed supplier, which may block. */
-  Executor getLookupExecutor() {
-    return lookupExecutor;
+  /** Returns the host on the I/O thread with {@code index}. */
+  EngineHost createHost(int index) {
+    return new SystemHost(
+        eventLoopGroups.get(index).next(),
+        Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class,
+        lookups);
   }
 
   @Override
   public void close() {
-    lookupExecutor.shutdownNow();
-    hostResolver.close();
+    lookups.close();
     eventLoopGroups.forEach(group -> group.shutdownGracefully(0, 5, TimeUnit.SECONDS));
     eventLoopGroups.forEach(group -> group.terminationFuture().syncUninterruptibly());
   }

@@ -48,7 +48,7 @@ final class LeaderSearch {
   private final int groupId;
 
   private final Listener listener;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private final Map<ServerAddress, Connection> connections = new HashMap<>();
   private final @Nullable ServerAddress suspect;
   private final List<ServerAddress> unprobedMembers = new ArrayList<>();
@@ -66,6 +66,7 @@ final class LeaderSearch {
     this.groupId = groupId;
 
     this.listener = listener;
+    this.startNanos = context.getNanos();
   }
 
   void start(Collection<ServerAddress> members, @Nullable Connection standbyConnection) {
@@ -80,7 +81,7 @@ final class LeaderSearch {
       unprobedMembers.addAll(members);
       unprobedMembers.remove(suspect);
       unprobedMembers.removeAll(connections.keySet());
-      Collections.shuffle(unprobedMembers);
+      Collections.shuffle(unprobedMembers, context.host().getRandom());
       if (standbyConnection == null) {
         addNextMember();
       } else {
@@ -97,7 +98,7 @@ final class LeaderSearch {
   }
 
   private void scheduleNextMember() {
-    context.eventLoop().schedule(this::addNextMember, SUSPECT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    context.scheduleTask(SUSPECT_INTERVAL_NANOS, this::addNextMember);
   }
 
   /** Returns whether a new slot map may help. A member that is reachable redirects by itself. */
@@ -144,7 +145,7 @@ final class LeaderSearch {
   private void connect(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
     connections.put(address, connection);
-    connection.open(context.identity().createHandshake(groupId));
+    connection.open(context.identity().createHandshake(groupId, context.settings().version()));
     sendProbe(connection);
   }
 
@@ -191,9 +192,11 @@ final class LeaderSearch {
   private void scheduleProbe(Connection connection, Runnable probe) {
     long minBackoffNanos = suspect == null ? MIN_BACKOFF_NANOS : SUSPECT_INTERVAL_NANOS;
     long backoffNanos =
-        Math.min(getDurationNanos(System.nanoTime()) / BACKOFF_DIVISOR, MAX_BACKOFF_NANOS);
+        Math.min(getDurationNanos(context.getNanos()) / BACKOFF_DIVISOR, MAX_BACKOFF_NANOS);
     long pauseNanos =
-        Math.max(Math.max(minBackoffNanos, backoffNanos), context.probeBudget().beginPause());
+        Math.max(
+            Math.max(minBackoffNanos, backoffNanos),
+            context.probeBudget().beginPause(context.host().getRandom()));
     Runnable task =
         () -> {
           context.probeBudget().endPause();
@@ -201,7 +204,7 @@ final class LeaderSearch {
             probe.run();
           }
         };
-    context.eventLoop().schedule(task, pauseNanos, TimeUnit.NANOSECONDS);
+    context.scheduleTask(pauseNanos, task);
   }
 
   private boolean isCurrent(Connection connection) {

@@ -18,7 +18,7 @@ final class OwnerCheck {
   private @Nullable Reply result;
 
   OwnerCheck(int slot) {
-    checkRequest = Arguments.encodeAll("EXISTS", SlotKeys.getKey(slot));
+    checkRequest = new Arguments("EXISTS").add(SlotKeys.getKey(slot)).toArray();
   }
 
   /** Starts an attempt. */

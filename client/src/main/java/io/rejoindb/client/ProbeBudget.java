@@ -1,6 +1,6 @@
 package io.rejoindb.client;
 
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,8 +13,8 @@ final class ProbeBudget {
   private int waitingCount;
 
   /** Counts one more waiting probe, and returns its least pause. */
-  long beginPause() {
-    return ThreadLocalRandom.current().nextLong(2 * NANOS_PER_PROBE * ++waitingCount);
+  long beginPause(Random random) {
+    return random.nextLong(2 * NANOS_PER_PROBE * ++waitingCount);
   }
 
   void endPause() {

@@ -49,16 +49,9 @@ public final class RejoinClient implements AutoCloseable {
   }
 
   private Dispatcher createDispatcher(int index, LongAdder unansweredCount) {
-    EventLoop eventLoop = resources.getEventLoops().get(index);
     boolean hasLargeCalls = index >= ioThreadCount;
     return new Dispatcher(
-        new IoContext(
-            eventLoop,
-            resources,
-            settings,
-            identity,
-            new ProbeBudget(),
-            new ProbeDelay(System.nanoTime())),
+        new IoContext(resources.createHost(index), settings, identity),
         () ->
             new LoadShedder(
                 settings.maxQueuedCalls(), hasLargeCalls, unansweredCount, System.nanoTime()));

@@ -15,7 +15,18 @@ final class ReplyReader {
 
   private @Nullable ReplyDecoder decoder = new ReplyDecoder();
   private final SoftReference<ReplyDecoder> softDecoder = new SoftReference<>(decoder);
+  private final long maxReplyBytes;
   private long partialReplyBytes;
+  private boolean wasSkipped;
+
+  ReplyReader(long maxReplyBytes) {
+    this.maxReplyBytes = maxReplyBytes;
+  }
+
+  /** Returns whether the last reply exceeded {@code maxReplyBytes}, and so is incomplete. */
+  boolean wasSkipped() {
+    return wasSkipped;
+  }
 
   /**
    * See {@link ReplyDecoder#decode}. Nothing can be read after an exception.
@@ -30,8 +41,15 @@ final class ReplyReader {
     decoder = null;
     int inputBytes = in.readableBytes();
     Reply reply = current.decode(in);
-    partialReplyBytes = reply == null ? partialReplyBytes + inputBytes : 0;
-    if (partialReplyBytes <= MAX_STRONGLY_REACHABLE_BYTES) {
+    partialReplyBytes += inputBytes - in.readableBytes();
+    wasSkipped = partialReplyBytes > maxReplyBytes;
+    if (reply != null) {
+      partialReplyBytes = 0;
+    } else if (wasSkipped) {
+      current.dropDecodedElements();
+    }
+    // With a limit, the caller has budgeted the reply, and its loss would fail the calls behind it.
+    if (partialReplyBytes <= MAX_STRONGLY_REACHABLE_BYTES || maxReplyBytes != Long.MAX_VALUE) {
       decoder = current;
     }
     return reply;

@@ -30,11 +30,6 @@ final class SlotRouter {
     return routersByGroup.values();
   }
 
-  /** Any thread may call it after the first topology, and may get a former owner's shedder. */
-  LoadShedder getShedder(int slot) {
-    return routersBySlot[slot].shedder;
-  }
-
   GroupRouter getRouter(int slot) {
     return routersBySlot[slot];
   }

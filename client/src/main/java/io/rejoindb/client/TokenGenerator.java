@@ -11,8 +11,12 @@ final class TokenGenerator {
   private static final byte SEQUENCED_TOKEN_TYPE = 0x01;
   private static final int TOKEN_BYTES = 1 + 3 * Long.BYTES;
 
-  private final UUID streamId = UUID.randomUUID();
+  private final UUID streamId;
   private long nextSequenceNumber;
+
+  TokenGenerator(UUID streamId) {
+    this.streamId = streamId;
+  }
 
   byte[] generateToken() {
     return ByteBuffer.allocate(TOKEN_BYTES)

@@ -20,19 +20,20 @@ final class TopologyLoader {
   /** A reply grows with the cluster, so this bounds the bytes per second of repeated loads. */
   private static final long INTERVAL_NANOS_PER_MEMBER = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private static final long TIMEOUT_SECONDS = 3;
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int SEED_SAMPLE_SIZE = 3;
 
   private final IoContext context;
   private final Consumer<List<GroupLayout>> listener;
   private List<ServerAddress> knownMembers = List.of();
-  private long lastStartNanos = System.nanoTime() - MIN_INTERVAL_NANOS;
+  private long lastStartNanos;
   private boolean isSupplierRunning;
   private @Nullable Throwable lastFailure;
 
   TopologyLoader(IoContext context, Consumer<List<GroupLayout>> listener) {
     this.context = context;
     this.listener = listener;
+    this.lastStartNanos = context.getNanos() - MIN_INTERVAL_NANOS;
   }
 
   @Nullable Throwable getLastFailure() {
@@ -41,7 +42,7 @@ final class TopologyLoader {
 
   /** Starts a load, unless one has started recently. */
   void requestLoad() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     long intervalNanos =
         Math.max(MIN_INTERVAL_NANOS, knownMembers.size() * INTERVAL_NANOS_PER_MEMBER);
     if (isSupplierRunning || nowNanos - lastStartNanos < intervalNanos) {
@@ -51,8 +52,8 @@ final class TopologyLoader {
     CompletableFuture.supplyAsync(
             () ->
                 context.settings().seedSupplier().get().stream().map(ServerAddress::parse).toList(),
-            context.resources().getLookupExecutor())
-        .whenCompleteAsync(this::onSeedsSupplied, context.eventLoop());
+            context.host().getBlockingExecutor())
+        .whenCompleteAsync(this::onSeedsSupplied, context.host().getEventLoop());
     isSupplierRunning = true;
   }
 
@@ -67,9 +68,9 @@ final class TopologyLoader {
     sources.forEach(this::loadFrom);
   }
 
-  private static <T> List<T> drawSample(List<T> addresses, int sampleSize) {
+  private <T> List<T> drawSample(List<T> addresses, int sampleSize) {
     List<T> shuffled = new ArrayList<>(addresses);
-    Collections.shuffle(shuffled);
+    Collections.shuffle(shuffled, context.host().getRandom());
     return shuffled.subList(0, Math.min(sampleSize, shuffled.size()));
   }
 
@@ -92,12 +93,9 @@ final class TopologyLoader {
               lastFailure = null;
               listener.accept(groups);
             }));
-    context
-        .eventLoop()
-        .schedule(
-            () -> connection.close(new IOException(address + " did not answer CLUSTER SLOTS")),
-            TIMEOUT_SECONDS,
-            TimeUnit.SECONDS);
+    context.scheduleTask(
+        TIMEOUT_NANOS,
+        () -> connection.close(new IOException(address + " did not answer CLUSTER SLOTS")));
   }
 
   private void checkCluster(Reply reply) {

@@ -29,8 +29,8 @@ class GroupConnectionsTest {
     try (FakeServer server = new FakeServer();
         IoResources resources = new IoResources(1, eventLoop -> {})) {
       server.isSilent = true;
-      EventLoop loop = resources.getEventLoops().get(0);
-      GroupConnections connections = createConnections(loop, resources);
+      EventLoop loop = resources.createHost(0).getEventLoop();
+      GroupConnections connections = createConnections(resources);
       Command<Reply> write = Command.write(Arguments.encodeAll("SET", "k", "x".repeat(valueBytes)));
       Call<Reply> call =
           new Call<>(write.withoutToken(), IGNORING_CALLBACK, Duration.ofMinutes(5).toNanos());
@@ -49,15 +49,12 @@ class GroupConnectionsTest {
     }
   }
 
-  private static GroupConnections createConnections(EventLoop loop, IoResources resources) {
+  private static GroupConnections createConnections(IoResources resources) {
     IoContext context =
         new IoContext(
-            loop,
-            resources,
+            resources.createHost(0),
             new ClientSettings(List::of, null, null, Duration.ofSeconds(30), 1),
-            new ClusterIdentity("cluster", List.of()),
-            new ProbeBudget(),
-            new ProbeDelay(System.nanoTime()));
+            new ClusterIdentity("cluster", List.of()));
     return new GroupConnections(context, /* groupId= */ 0, failure -> {});
   }
 }

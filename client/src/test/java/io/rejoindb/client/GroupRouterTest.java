@@ -99,12 +99,9 @@ class GroupRouterTest {
   private GroupRouter createRouter() {
     IoContext context =
         new IoContext(
-            resources.getEventLoops().get(0),
-            resources,
+            resources.createHost(0),
             new ClientSettings(List::of, null, null, Duration.ofSeconds(30), CAPACITY),
-            new ClusterIdentity(null, List.of()),
-            new ProbeBudget(),
-            new ProbeDelay(nowNanos));
+            new ClusterIdentity(null, List.of()));
     return new GroupRouter(
         context,
 

@@ -49,6 +49,18 @@ public final class ReplyDecoder {
     return null;
   }
 
+  /**
+   * Frees what has been decoded of a partial reply, which the caller is going to discard. Decoding
+   * still ends at the end of that reply.
+   */
+  public void dropDecodedElements() {
+    for (int count = openAggregates.size(); count > 0; count--) {
+      Aggregate open = openAggregates.removeFirst();
+      openAggregates.addLast(
+          new Aggregate('*', open.elementCount() - open.elements().size(), new ArrayList<>()));
+    }
+  }
+
   private @Nullable Reply addToOpenAggregates(Reply value) {
     Reply completed = value;
     for (Aggregate parent; (parent = openAggregates.peek()) != null; openAggregates.pop()) {

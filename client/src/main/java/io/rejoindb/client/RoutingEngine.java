@@ -1,0 +1,128 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/**
+ * The routing and retry logic of {@link RejoinClient}, for a proxy that has its own event loops. It
+ * is confined to its host's loop, so a call passes no other thread. It refuses no call for load:
+ * the caller bounds the calls in flight.
+ *
+ * <p>Concurrent calls take effect in any order. A write takes effect at most once, and exactly once
+ * if its reply is neither {@code NOTAPPLIED} nor {@code UNKNOWNOUTCOME}.
+ */
+public final class RoutingEngine {
+  /** The result of {@link #findGroupHint} before the first slot map. */
+  public static final int UNKNOWN_GROUP = -1;
+
+  private final IoContext context;
+  private final CallTracker tracker;
+  private final long timeoutNanos;
+  private boolean isClosed;
+
+  RoutingEngine(IoContext context) {
+    this.context = context;
+    timeoutNanos = context.settings().timeout().toNanos();
+    LongAdder unansweredCount = new LongAdder();
+    int capacity = context.settings().maxQueuedCalls();
+    tracker =
+        new CallTracker(
+            context,
+            () -> new LoadShedder(capacity, false, unansweredCount, context.getNanos()),
+            () -> {});
+  }
+
+  /**
+   * Sends {@code words} to the leader of the group that owns {@code slot}, and retries until the
+   * timeout. A write is enclosed in {@code RJ.ONCE}, unless it is one. The calls of one pass of the
+   * event loop share their system calls.
+   *
+   * @param words a command whose keys are all in {@code slot}; must not be modified afterwards
+   * @param listener gets the server's reply, which may be an error, or else {@code NOTAPPLIED} or
+   *     {@code UNKNOWNOUTCOME} with the cause. It is never called from within this method.
+   */
+  public CallHandle submit(byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener) {
+    return startCall(Command.createRouted(words, slot, isWrite), listener);
+  }
+
+  /** Like {@link #submit}, on a connection where a slow call or its reply delays no small call. */
+  public CallHandle submitLarge(
+      byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener) {
+    return startCall(Command.createRouted(words, slot, isWrite).withLargeReply(), listener);
+  }
+
+  private CallHandle startCall(Command<Reply> command, Consumer<Reply> listener) {
+    EngineCall handle = new EngineCall(command, listener);
+    if (isClosed) {
+      context.host().getEventLoop().execute(() -> handle.call.fail(CallQueue.CLOSED_REASON, null));
+    } else {
+      tracker.addCall(handle.call);
+      tracker.startCall(handle.call);
+    }
+    return handle;
+  }
+
+  /** Returns the presumed owner of {@code slot}, or {@link #UNKNOWN_GROUP}. */
+  public int findGroupHint(int slot) {
+    Objects.checkIndex(slot, HashSlots.SLOT_COUNT);
+    return tracker.hasTopology() ? tracker.getRouter(slot).getGroupId() : UNKNOWN_GROUP;
+  }
+
+  /** Starts to load the slot map, unless a load has started recently. Calls do so as needed. */
+  public void requestTopology() {
+    if (!isClosed) {
+      tracker.requestTopology();
+    }
+  }
+
+  /** Fails all incomplete calls and later ones, and closes the connections. */
+  public void close() {
+    isClosed = true;
+    tracker.close();
+  }
+
+  /** Reports each result of a call as a reply. */
+  private final class EngineCall implements CallHandle, Callback<Reply> {
+    final Call<Reply> call;
+    private final Consumer<Reply> listener;
+    private boolean isCancelled;
+
+    EngineCall(Command<Reply> command, Consumer<Reply> listener) {
+      this.listener = listener;
+      EngineHost host = context.host();
+      call = new Call<>(command, this, timeoutNanos, host.getNanos(), host.getWallClockMillis());
+    }
+
+    @Override
+    public boolean cancel() {
+      isCancelled = true;
+      call.fail("was cancelled", null);
+      return call.mayBeApplied();
+    }
+
+    @Override
+    public void onSuccess(Reply result) {
+      listener.accept(result);
+    }
+
+    @Override
+    public void onFailure(RejoinException failure) {
+      if (!isCancelled) {
+        listener.accept(Reply.error(getErrorPrefix(failure) + failure.getMessage()));
+      }
+    }
+  }
+
+  private static String getErrorPrefix(RejoinException failure) {
+    if (failure instanceof ErrorReplyException) {
+      return "";
+    }
+    if (failure instanceof TokenReusedException) {
+      return "TOKENREUSED ";
+    }
+    return failure instanceof NotAppliedException ? "NOTAPPLIED " : "UNKNOWNOUTCOME ";
+  }
+}
