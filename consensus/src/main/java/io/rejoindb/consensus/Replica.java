@@ -128,6 +128,15 @@ public final class Replica {
     getDataMember().leadership.confirmRead(session, callback);
   }
 
+  /**
+   * Syncs the history and the commit position at a quorum of the group's observers, so that no
+   * later recovery lacks them. The callback gets that commit index. It is rejected only if {@code
+   * session} ends first.
+   */
+  public void syncCommitPosition(ServingSession session, ReadCallback callback) {
+    getDataMember().observerSync.addRequest(session, callback);
+  }
+
   /** Reads committed entries. The callback runs once, also if {@code session} has ended. */
   public void queryEntries(
       ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {

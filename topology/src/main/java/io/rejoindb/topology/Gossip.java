@@ -8,6 +8,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.platform.disk.Disk;
@@ -130,6 +131,11 @@ public final class Gossip implements OutsideWatermarks {
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
     agent.fetchWatermarks(timeout, onFetched);
+  }
+
+  @Override
+  public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
+    agent.syncWatermark(watermark, timeout, onSynced);
   }
 
   /**

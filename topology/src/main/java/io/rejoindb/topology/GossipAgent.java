@@ -13,6 +13,7 @@ import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
 import io.rejoindb.topology.GossipMessage.Views;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
+import io.rejoindb.topology.GossipMessage.WatermarkSync;
 import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.time.Duration;
 import java.util.List;
@@ -35,9 +36,6 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Lets the first link deliver the views, which would otherwise arrive once on every link. */
   private static final long DIAL_INTERVAL_MILLIS = 100;
 
-  /** Over twice the interval at which a running neighbor redials a process that was down. */
-  private static final Duration STARTUP_PERIOD = Duration.ofSeconds(5);
-
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int TICKS_PER_SAVE = 5;
   static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
@@ -57,7 +55,7 @@ public final class GossipAgent implements OutsideWatermarks {
   private @Nullable ClusterLayout neighborLayout;
   private @Nullable StoredClaimsFile claimsFile;
   private long tickCount;
-  private boolean isStarting;
+
   private boolean isClosed;
 
   public GossipAgent(
@@ -77,9 +75,9 @@ public final class GossipAgent implements OutsideWatermarks {
 
   /** Dials the neighbors. */
   public void start() {
-    isStarting = true;
+
     topology.getGossipContact().recordStart(host::getNanos);
-    host.schedule(STARTUP_PERIOD, () -> isStarting = false);
+
     updateNeighbors();
     host.schedule(TICK_INTERVAL, this::runTick);
   }
@@ -126,7 +124,12 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
-    new WatermarkFetch(topology, host, () -> isStarting, onFetched).start(timeout);
+    new ObserverRound(topology, host, null, onFetched).start(timeout);
+  }
+
+  @Override
+  public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
+    new ObserverRound(topology, host, watermark, onSynced).start(timeout);
   }
 
   /** Reports the last commit position, and closes all links. */
@@ -183,12 +186,26 @@ public final class GossipAgent implements OutsideWatermarks {
       case Views(var views) -> flood.receiveViews(link, views);
       case Claims(var entry) -> flood.mergeStoredClaims(entry);
       case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
+      case WatermarkSync(var entry) -> answerSync(link, entry);
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
     }
     if (message instanceof Views || message instanceof Claims) {
       saveStoredClaimsIfIdle();
     }
+  }
+
+  private void answerSync(GossipLink link, GroupWatermark entry) {
+    watermarkStore.raiseAll(List.of(entry));
+    watermarkStore
+        .saveChanges()
+        .thenAccept(isSaved -> {
+          if (isSaved) {
+            link.send(new Watermarks(watermarkStore.getForGroup(entry.group())));
+          } else {
+            link.close();
+          }
+        });
   }
 
   private void runTick() {

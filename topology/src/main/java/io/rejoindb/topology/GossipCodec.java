@@ -12,6 +12,7 @@ import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
 import io.rejoindb.topology.GossipMessage.Views;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
+import io.rejoindb.topology.GossipMessage.WatermarkSync;
 import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ public final class GossipCodec {
   private static final int WATERMARK_REQUEST = 2;
   private static final int DIGEST = 3;
   private static final int STORED_CLAIMS = 4;
+  private static final int WATERMARK_SYNC = 5;
 
   private GossipCodec() {}
 
@@ -91,6 +93,10 @@ public final class GossipCodec {
         out.writeByte(WATERMARKS);
         out.writeList(watermarks, GossipCodec::writeWatermark);
       }
+      case WatermarkSync(var entry) -> {
+        out.writeByte(WATERMARK_SYNC);
+        writeWatermark(out, entry);
+      }
       case WatermarkRequest(var group) -> {
         out.writeByte(WATERMARK_REQUEST);
         ValueCodec.writeGroupId(out, group);
@@ -110,6 +116,7 @@ public final class GossipCodec {
       case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
       case STORED_CLAIMS -> new Claims(readStoredClaims(in));
       case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
+      case WATERMARK_SYNC -> new WatermarkSync(readWatermark(in));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
       default -> throw new MalformedDataException("unknown gossip message type " + type);
     };

@@ -27,4 +27,10 @@ public sealed interface GossipMessage {
 
   /** Asks for the watermarks of {@code group}. */
   record WatermarkRequest(GroupId group) implements GossipMessage {}
+
+  /**
+   * Asks the receiver to sync {@code entry} to its volume, and then to answer as to a {@link
+   * WatermarkRequest}. From peer protocol 4 on.
+   */
+  record WatermarkSync(GroupWatermark entry) implements GossipMessage {}
 }

@@ -2,18 +2,19 @@ package io.rejoindb.topology;
 
 import io.rejoindb.consensus.model.GroupId;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the watermarks of other groups, and saves them lazily. Runs on the core thread. */
+/** Keeps the watermarks of other groups, and saves them on request. Runs on the core thread. */
 final class WatermarkStore {
   private record Storage(WatermarkFile file, Executor blockingExecutor, Executor coreExecutor) {}
 
   private final WatermarkTable table = new WatermarkTable();
 
   private @Nullable Storage storage;
-  private CompletableFuture<?> lastSave = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Boolean> lastSave = CompletableFuture.completedFuture(true);
   private boolean hasUnsavedChanges;
 
   /** Starts to save to {@code file}, which holds {@code storedWatermarks}. */
@@ -23,6 +24,8 @@ final class WatermarkStore {
       Executor blockingExecutor,
       Executor coreExecutor) {
     addStored(storedWatermarks);
+    // The table may also hold the watermarks of a volume that was refused or replaced.
+    hasUnsavedChanges |= !Set.copyOf(storedWatermarks).containsAll(table.getAll());
     storage = new Storage(file, blockingExecutor, coreExecutor);
   }
 
@@ -43,17 +46,28 @@ final class WatermarkStore {
     return !lastSave.isDone();
   }
 
-  /** Saves any changes after the previous save. The future completes when the write has ended. */
-  CompletableFuture<?> saveChanges() {
+  /**
+   * Saves any changes after the previous save. The future completes on the core thread, with
+   * whether the volume has every watermark that was raised before this call.
+   */
+  CompletableFuture<Boolean> saveChanges() {
     Storage target = storage;
-    if (target != null && hasUnsavedChanges) {
+    if (target == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (hasUnsavedChanges) {
       hasUnsavedChanges = false;
       List<GroupWatermark> watermarks = table.getAll();
       lastSave =
           lastSave
               .thenApplyAsync(_ -> target.file().write(watermarks), target.blockingExecutor())
               .exceptionally(_ -> false)
-              .thenAcceptAsync(isSaved -> hasUnsavedChanges |= !isSaved, target.coreExecutor());
+              .thenApplyAsync(
+                  isSaved -> {
+                    hasUnsavedChanges |= !isSaved;
+                    return isSaved;
+                  },
+                  target.coreExecutor());
     }
     return lastSave;
   }

@@ -110,15 +110,6 @@ class GossipTest {
   }
 
   @Test
-  void endsFetchAtOnceIfNoNeighborListens() {
-    try (GossipCluster cluster = new GossipCluster(3)) {
-      Member coordinator = cluster.listen(new MemberName("orders-0-0"));
-
-      assertThat(coordinator.fetchWatermarks(LONG_TIMEOUT)).isEmpty();
-    }
-  }
-
-  @Test
   void endsFetchAtTimeoutWithAnswersSoFarIfNeighborIsSilent() {
     try (GossipCluster cluster = new GossipCluster(2)) {
       cluster.startAll();

@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.topology.ManualNetwork.Replica;
 import java.io.IOException;
@@ -73,25 +74,14 @@ class NeighborDiscoveryTest {
   @Test
   void waitsForNeighborsThatStartLaterThanOneWithAnEmptyVolume() {
     network.startReplica(INITIAL_NEIGHBORS.getFirst(), TEMPLATE);
-    var result = startFetch(TEMPLATE);
-    network.advanceTime(Duration.ofSeconds(3));
 
+    var result = startFetch(TEMPLATE);
+    network.advanceTime(Duration.ofSeconds(30));
+    assertThat(result).isNotDone();
     INITIAL_NEIGHBORS.subList(1, 3).forEach(member -> startWithWatermark(member, TEMPLATE));
     network.advanceTime(Duration.ofMillis(500));
 
     assertThat(result).isCompletedWithValue(List.of(WATERMARK));
-  }
-
-  @Test
-  void waitsForAbsentNeighborsOnlyInTheFirstSecondsOfTheProcess() {
-    Replica coordinator = network.startReplica(COORDINATOR, TEMPLATE);
-    var firstResult = startFetch(coordinator);
-    network.advanceTime(Duration.ofMillis(5200));
-    assertThat(firstResult).isCompletedWithValue(List.of());
-
-    var secondResult = startFetch(coordinator);
-    network.advanceTime(Duration.ZERO);
-    assertThat(secondResult).isCompletedWithValue(List.of());
   }
 
   @Test
@@ -107,10 +97,10 @@ class NeighborDiscoveryTest {
   }
 
   @Test
-  void namesNoSilentNeighborIfOneHasAWatermark() {
+  void namesSilentNeighborsEvenIfOneHasAWatermark() {
     startWithWatermark(INITIAL_NEIGHBORS.getFirst(), TEMPLATE);
 
-    assertThat(fetchAwaitedNeighbors(network.startReplica(COORDINATOR, TEMPLATE))).isEmpty();
+    assertThat(fetchAwaitedNeighbors(network.startReplica(COORDINATOR, TEMPLATE))).hasSize(2);
   }
 
   @Test
@@ -217,17 +207,20 @@ class NeighborDiscoveryTest {
     return startFetch(network.startReplica(COORDINATOR, directory));
   }
 
+  /** Repeats the fetch until a quorum has answered, as a coordinator does. */
   private static CompletableFuture<List<Watermark>> startFetch(Replica coordinator) {
-    CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
-    coordinator.agent.fetchWatermarks(
-        FETCH_TIMEOUT, answers -> result.complete(answers.watermarks()));
-    return result;
+    CompletableFuture<Answers> result = new CompletableFuture<>();
+    coordinator.agent.fetchWatermarks(FETCH_TIMEOUT, result::complete);
+    return result.thenCompose(answers ->
+        answers.hasQuorum()
+            ? CompletableFuture.completedFuture(answers.watermarks())
+            : startFetch(coordinator));
   }
 
   private List<MemberName> fetchAwaitedNeighbors(Replica coordinator) {
     CompletableFuture<List<MemberName>> result = new CompletableFuture<>();
     coordinator.agent.fetchWatermarks(
-        FETCH_TIMEOUT, answers -> result.complete(answers.awaitedNeighbors()));
+        FETCH_TIMEOUT, answers -> result.complete(answers.awaitedObservers()));
     network.advanceTime(Duration.ofSeconds(6));
     assertThat(result).isCompleted();
     return result.join();

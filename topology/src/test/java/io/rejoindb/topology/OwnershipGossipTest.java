@@ -15,8 +15,6 @@ import io.rejoindb.consensus.model.Term;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnershipGossipTest {
   private static final GroupId FIRST = new GroupId(0);
@@ -79,22 +77,6 @@ class OwnershipGossipTest {
     topology.setOwnership(NO_SLOTS.assignSlots(SLOTS, 1, ADDED));
 
     assertThat(topology.getGroups(topology.getSlotMap())).contains(ADDED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3, 40})
-  void keepsEveryRemainingNeighborWhenGroupsAreAddedAndRemoved(int groupCount) {
-    ClusterLayout initial = new ClusterLayout("orders", groupCount, 5, 0);
-    List<Neighbors.Position> neighbors = Neighbors.chooseForGroup(initial, FIRST);
-    GroupId removed = neighbors.getFirst().group();
-    ClusterLayout grown = initial.withAddedGroups(7);
-
-    assertThat(Neighbors.chooseForGroup(grown, FIRST)).hasSize(15).containsAll(neighbors);
-    assertThat(Neighbors.chooseForGroup(grown.withoutGroup(removed), FIRST))
-        .hasSize(15)
-        .noneMatch(position -> position.group().equals(removed))
-        .containsAll(
-            neighbors.stream().filter(position -> !position.group().equals(removed)).toList());
   }
 
   @Test

@@ -52,9 +52,10 @@ class OutsideWatermarkTest {
 
     // After a restart of the whole site, the watermark exists only on the other group's volumes.
     cluster.stopAll();
-    cluster.start(cluster.getLayout().getMembers(OTHER_GROUP));
-    cluster.waitForLeader(OTHER_GROUP);
     cluster.start(members);
+    cluster.waitUntil(
+        RESTORED_GROUP, group -> group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
+    cluster.start(cluster.getLayout().getMembers(OTHER_GROUP));
     verifyRefusal(cluster);
 
     cluster.kill(members);
@@ -86,7 +87,7 @@ class OutsideWatermarkTest {
             RESTORED_GROUP,
             group ->
                 group.available()
-                    || group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
+                    || group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
 
     assertThat(status.available()).isTrue();
   }

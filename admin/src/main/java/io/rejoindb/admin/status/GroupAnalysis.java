@@ -246,14 +246,16 @@ public final class GroupAnalysis {
               adviseOnAwaitedMembers(obstacle.members())
                   + "Look for the volume first: an empty one counts as a lost disk. Only if the volume is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
-          obstacle.members().isEmpty()
-              ? new Explanation(
-                  "It waits for other groups: " + obstacle.detail() + ".",
-                  "Start or reconnect those members, which need no leader to answer. "
-                      + EMPTY_VOLUME_ADVICE)
-              : new Explanation(
-                  "Too few members run on usable volumes: " + obstacle.detail() + ".",
-                  adviseOnAwaitedMembers(obstacle.members()) + EMPTY_VOLUME_ADVICE);
+          new Explanation(
+              "Too few members run on usable volumes: " + obstacle.detail() + ".",
+              adviseOnAwaitedMembers(obstacle.members()) + EMPTY_VOLUME_ADVICE);
+      case WAITING_FOR_OBSERVERS ->
+          new Explanation(
+              "It waits for a majority of its observers in other groups, which can show whether its volumes are old copies.",
+              "Start or reconnect "
+                  + names
+                  + ", which need no leader to answer. "
+                  + EMPTY_VOLUME_ADVICE);
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
               "Fewer than a majority of its members run on their own intact volumes: those of "

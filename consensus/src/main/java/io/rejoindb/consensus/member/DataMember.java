@@ -12,6 +12,7 @@ import io.rejoindb.consensus.leader.ClockQuorum;
 import io.rejoindb.consensus.leader.Handover;
 import io.rejoindb.consensus.leader.Leader;
 import io.rejoindb.consensus.leader.Leadership;
+import io.rejoindb.consensus.leader.ObserverSync;
 import io.rejoindb.consensus.leader.QuorumMonitor;
 import io.rejoindb.consensus.leader.StandbySelector;
 import io.rejoindb.consensus.log.LogApplier;
@@ -25,6 +26,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.recovery.Assessor;
 import io.rejoindb.consensus.recovery.Coordinator;
 import io.rejoindb.consensus.recovery.ForcedRecovery;
+import io.rejoindb.consensus.recovery.ObserverReports;
 import io.rejoindb.consensus.recovery.SourceVerification;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
@@ -53,6 +55,7 @@ public final class DataMember implements MemberBehavior {
   public final PlanActivation activation;
   public final HealthMonitor health;
   public final EntryStream entryStream;
+  public final ObserverSync observerSync;
 
   private final SharedComponents shared;
   private final ReplicaState state;
@@ -136,6 +139,7 @@ public final class DataMember implements MemberBehavior {
                 health::isDegraded),
             () -> leaderHealth.isHandoverOverdue() && !health.isDegraded(state.getSelf()),
             leadership::startAfterElection);
+    ObserverReports observerReports = new ObserverReports(timers, shared.ports().watermarks());
     coordinator =
         new Coordinator(
             state,
@@ -151,10 +155,11 @@ public final class DataMember implements MemberBehavior {
                 timers,
                 shared.peers(),
                 shared.messenger(),
-                shared.ports().watermarks(),
+                observerReports,
                 log,
                 admissionState,
                 imageFetcher),
+            observerReports,
             new ForcedRecovery(
                 state,
                 timers,
@@ -166,6 +171,7 @@ public final class DataMember implements MemberBehavior {
             leadership::startAfterRecovery);
     peerLogs = new PeerLogReader(state, timers, shared.peers(), shared.messenger(), log);
     entryStream = new EntryStream(timers, log, leadership, peerLogs);
+    observerSync = new ObserverSync(timers, shared.ports().watermarks(), log, leadership);
     activation = new PlanActivation(state, shared.events(), log);
   }
 
@@ -234,6 +240,7 @@ public final class DataMember implements MemberBehavior {
     leadership.tick();
     leadership.abandonStalledQuorum(coordinator::canRecover);
     leadership.abandonStalledRecovery(coordinator::canRecover);
+    observerSync.tick();
     applier.flush();
   }
 

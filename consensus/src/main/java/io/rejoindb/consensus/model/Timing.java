@@ -89,4 +89,9 @@ public record Timing(
         maxLagByteCount,
         trusted);
   }
+
+  /** Returns the duration of one request to the observers; a JVM that has just started is slow. */
+  public Duration getObserverTimeout() {
+    return Duration.ofNanos(5 * electionTimeout);
+  }
 }

@@ -6,22 +6,48 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The positions that replicas of other groups remember this group to have committed. */
+/**
+ * The positions that a group's observers, which are replicas of other groups, remember it to have
+ * committed. The quorum of a fetch intersects that of every earlier sync.
+ */
 public interface OutsideWatermarks {
+  /** For a core that never leads or coordinates, and so asks nothing. */
+  OutsideWatermarks UNUSED =
+      new OutsideWatermarks() {
+        @Override
+        public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
+          throw new IllegalStateException("this core does not coordinate a recovery");
+        }
+
+        @Override
+        public void syncWatermark(
+            Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
+          throw new IllegalStateException("this core does not lead");
+        }
+      };
+
   /**
-   * The result of one fetch.
+   * The result of one request to all observers.
    *
-   * @param awaitedNeighbors the replicas that did not answer, if too few did to rule out a later
-   *     watermark; otherwise empty
+   * @param awaitedObservers empty if a quorum has answered; otherwise the observers that have not
    */
-  record Answers(List<Watermark> watermarks, List<MemberName> awaitedNeighbors) {
+  record Answers(List<Watermark> watermarks, List<MemberName> awaitedObservers) {
+    /** The result in a cluster of one group. */
     public static final Answers NONE = new Answers(List.of(), List.of());
+
+    public boolean hasQuorum() {
+      return awaitedObservers.isEmpty();
+    }
   }
 
   /**
-   * Asks some of them. {@code onFetched} runs once, as soon as all have answered or failed, and
-   * within {@code timeout} with the answers so far. Only in the first seconds of a process, which
-   * may not have found them yet, can it take longer; a round that times out meanwhile is repeated.
+   * Asks the observers for their watermarks. {@code onFetched} runs once, within {@code timeout}.
    */
   void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched);
+
+  /**
+   * Has the observers sync {@code watermark} to their volumes. One that holds another history of
+   * the same or a higher epoch does not count. {@code onSynced} runs once, within {@code timeout}.
+   */
+  void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced);
 }

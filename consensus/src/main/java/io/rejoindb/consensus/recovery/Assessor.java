@@ -2,13 +2,10 @@ package io.rejoindb.consensus.recovery;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
-import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.state.Messenger;
@@ -17,10 +14,7 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
-import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +25,14 @@ public final class Assessor {
   private final Timer witnessDelayTimer;
   private final PeerTable peers;
   private final Messenger messenger;
-  private final OutsideWatermarks outsideWatermarks;
+  private final ObserverReports observerReports;
   private final Timing timing;
   private final ReplicatedLog log;
   private final AdmissionState admissionState;
   private final ImageFetcher imageFetcher;
   private final Precedence precedence;
   private final WitnessWait witnessWait;
-  private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
-  private final Timer refetchTimer;
-  private List<MemberName> awaitedNeighbors = List.of();
+
   private @Nullable Timer stalledLogTimer;
 
   public Assessor(
@@ -48,17 +40,17 @@ public final class Assessor {
       Timers timers,
       PeerTable peers,
       Messenger messenger,
-      OutsideWatermarks outsideWatermarks,
+      ObserverReports observerReports,
       ReplicatedLog log,
       AdmissionState admissionState,
       ImageFetcher imageFetcher) {
     this.state = state;
     this.timers = timers;
     this.witnessDelayTimer = timers.createTimer();
-    this.refetchTimer = timers.createTimer();
+
     this.peers = peers;
     this.messenger = messenger;
-    this.outsideWatermarks = outsideWatermarks;
+    this.observerReports = observerReports;
     this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
@@ -72,31 +64,6 @@ public final class Assessor {
     stalledLogTimer = null;
     witnessWait.reset();
     state.setWitnessPosition(null);
-  }
-
-  /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
-  int getHighestOtherEpoch(HistoryId own) {
-    return watermarks.values().stream()
-        .filter(watermark -> !watermark.historyId().equals(own))
-        .mapToInt(Watermark::epoch)
-        .max()
-        .orElse(-1);
-  }
-
-  void fetchWatermarks(ProbeRound round) {
-    round.fetchWatermarks(outsideWatermarks, this::recordAnswers);
-  }
-
-  private void recordAnswers(OutsideWatermarks.Answers answers) {
-    answers.watermarks().forEach(this::addWatermark);
-    awaitedNeighbors = answers.awaitedNeighbors();
-  }
-
-  private void addWatermark(Watermark watermark) {
-    watermarks.merge(
-        watermark.historyId(),
-        watermark,
-        (known, added) -> added.position().isAfter(known.position()) ? added : known);
   }
 
   /**
@@ -154,17 +121,13 @@ public final class Assessor {
     if (obstacle == null) {
       obstacle = stalledLog;
     }
-    for (Watermark watermark : watermarks.values()) {
-      if (obstacle == null) {
-        obstacle = RecoveryConditions.findWatermarkObstacle(evidence, watermark);
-      }
+    if (obstacle == null) {
+      obstacle = observerReports.findWatermarkObstacle(evidence);
     }
     if (obstacle == null) {
       obstacle = RecoveryConditions.findDamageObstacle(evidence);
     }
-    if (obstacle == null) {
-      obstacle = findNeighborObstacle(evidence);
-    }
+
     if (obstacle == null && !log.hasStore()) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.BEHIND_WATERMARK,
@@ -174,34 +137,6 @@ public final class Assessor {
               + log.getLastPosition());
     }
     return obstacle != null ? obstacle : witnessWait.findObstacle(evidence);
-  }
-
-  /**
-   * With a damaged member, K may predate a {@code replace-member} that only other groups know of.
-   * They answer without a leader, so two groups never wait for each other.
-   */
-  private @Nullable RecoveryObstacle findNeighborObstacle(Evidence evidence) {
-    List<MemberName> damaged = evidence.listDamagedMembers();
-    if (damaged.isEmpty() || awaitedNeighbors.isEmpty()) {
-      return null;
-    }
-    if (!refetchTimer.isRunning()) {
-      Duration timeout = ProbeRound.getWatermarkTimeout(timing);
-      refetchTimer.start(timeout.toNanos());
-      outsideWatermarks.fetchWatermarks(
-          timeout,
-          answers -> {
-            recordAnswers(answers);
-            timers.requestTick();
-          });
-    }
-    return new RecoveryObstacle(
-        RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
-        List.of(),
-        "the volumes of "
-            + damaged
-            + " are lost or stale, and only other groups can show whether acknowledged writes are missing; start or reconnect "
-            + awaitedNeighbors);
   }
 
   /** Gives a stalled volume with a better log the witness delay to resume. */

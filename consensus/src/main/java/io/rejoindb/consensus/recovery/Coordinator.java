@@ -40,6 +40,7 @@ public final class Coordinator {
   private final ReplicatedLog log;
   private final Announcer announcer;
   private final Assessor assessor;
+  private final ObserverReports observerReports;
   private final ForcedRecovery forcedRecovery;
   private final RetrySchedule retries;
   private final Consumer<Membership> onPrepared;
@@ -57,6 +58,7 @@ public final class Coordinator {
       ReplicatedLog log,
       Announcer announcer,
       Assessor assessor,
+      ObserverReports observerReports,
       ForcedRecovery forcedRecovery,
       Consumer<Membership> onPrepared) {
     this.state = state;
@@ -68,6 +70,7 @@ public final class Coordinator {
     this.log = log;
     this.announcer = announcer;
     this.assessor = assessor;
+    this.observerReports = observerReports;
     this.forcedRecovery = forcedRecovery;
     this.retries = new RetrySchedule(timers);
     this.onPrepared = onPrepared;
@@ -166,8 +169,11 @@ public final class Coordinator {
     RecoveryObstacle found =
         forcedRecovery.isActive()
             ? forcedRecovery.findObstacle(
-                evidence, assessor.getHighestOtherEpoch(evidence.getHistory().id()))
+                evidence, observerReports.getHighestOtherEpoch(evidence.getHistory().id()))
             : assessor.findObstacle(evidence);
+    if (found == null) {
+      found = observerReports.findQuorumObstacle();
+    }
     if (found == null && state.isStorageStalled()) {
       found =
           new RecoveryObstacle(
@@ -195,7 +201,7 @@ public final class Coordinator {
   private ProbeRound startProbe() {
     ProbeRound round = new ProbeRound(timers, peers, announcer, retries.getRoundTimeout());
     probe = round;
-    assessor.fetchWatermarks(round);
+    observerReports.fetchWatermarks(round::recordObserverQuorum);
     return round;
   }
 

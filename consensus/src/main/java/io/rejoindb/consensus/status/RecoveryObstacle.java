@@ -17,11 +17,10 @@ public record RecoveryObstacle(Kind kind, List<MemberName> members, String detai
     WAITING_FOR_MEMBERS,
     /** The volumes of {@code members} do not match. Restore them, or force recovery. */
     TOO_FEW_MATCHING_VOLUMES,
-    /**
-     * Too few running processes can store the log. Start one of {@code members}. If that is empty,
-     * {@code detail} names replicas of other groups whose answer is needed.
-     */
+    /** Too few running processes can store the log. Start one of {@code members}. */
     TOO_FEW_USABLE_MEMBERS,
+    /** Too few observers answer. {@code members} are the silent replicas of other groups. */
+    WAITING_FOR_OBSERVERS,
     /** The best log is behind a watermark or a witness. Restore the volumes, or force recovery. */
     BEHIND_WATERMARK,
     /** {@code members} hold another history of this group. */

@@ -26,6 +26,7 @@ import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.GroupClock;
 import io.rejoindb.server.volume.CoreExecutor;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +60,7 @@ public final class Core implements CoreExecutor {
 
   /** Starts a core that never leads or coordinates, and so needs nothing from other groups. */
   public void start(DurableState state, LogSummary log, ReplicaStorage storage) {
-    start(
-        state,
-        log,
-        storage,
-        (_, onFetched) -> execute(() -> onFetched.accept(OutsideWatermarks.Answers.NONE)),
-        LeaderCounter.NONE);
+    start(state, log, storage, OutsideWatermarks.UNUSED, LeaderCounter.NONE);
   }
 
   /** Starts the core. {@code storage} must run its callbacks through {@link #execute}. */
@@ -74,9 +70,6 @@ public final class Core implements CoreExecutor {
       ReplicaStorage storage,
       OutsideWatermarks watermarks,
       LeaderCounter leaderCounter) {
-    OutsideWatermarks watermarksAsEvents =
-        (timeout, onFetched) ->
-            watermarks.fetchWatermarks(timeout, found -> execute(() -> onFetched.accept(found)));
     host.runTask(() -> {
       CoreEndpoint created =
           host.getNetwork().createEndpoint(identity.group(), identity.self(), driver);
@@ -85,7 +78,7 @@ public final class Core implements CoreExecutor {
           new Ports(
               created,
               storage,
-              watermarksAsEvents,
+              new ObserverEvents(watermarks, this),
               () -> host.listAddedMembers(identity.group()),
               leaderCounter,
               new Listener(),
@@ -134,13 +127,24 @@ public final class Core implements CoreExecutor {
 
   /** See {@link Replica#confirmRead}. The callback runs even if the core stops. */
   public void confirmRead(ServingSession session, ReadCallback callback) {
+    submitRead(session, callback, (replica, tracked) -> replica.confirmRead(session, tracked));
+  }
+
+  /** See {@link Replica#syncCommitPosition}. The callback runs even if the core stops. */
+  public void syncCommitPosition(ServingSession session, ReadCallback callback) {
+    submitRead(
+        session, callback, (replica, tracked) -> replica.syncCommitPosition(session, tracked));
+  }
+
+  private void submitRead(
+      ServingSession session, ReadCallback callback, BiConsumer<Replica, ReadCallback> request) {
     host.getEventLoop()
         .execute(() -> {
           if (!session.equals(view.session())) {
             callback.onRejected();
           } else {
             ReadCallback tracked = pendingRequests.trackRead(callback);
-            driver.runEvent(replica -> replica.confirmRead(session, tracked));
+            driver.runEvent(replica -> request.accept(replica, tracked));
           }
         });
   }

@@ -89,6 +89,13 @@ public final class ClientRequest implements ProposalCallback, ReadCallback {
     });
   }
 
+  /** Syncs the commit position at the observers, and passes the outcome on to {@code callback}. */
+  public void syncCommitPosition(@Nullable ReadCallback callback) {
+    readCallback = callback;
+    cluster.getEnvironment().trace().recordMessage(core, () -> this + ": sync at the observers");
+    core.deliver(replica -> replica.syncCommitPosition(session, this));
+  }
+
   /** Ends a request with a callback that its core can no longer answer, as the server does. */
   public void abandonIfCoreClosed() {
     if (outcome == Outcome.PENDING && core.isClosed()) {

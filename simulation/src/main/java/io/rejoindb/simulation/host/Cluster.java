@@ -189,6 +189,12 @@ public final class Cluster {
     return read;
   }
 
+  public ClientRequest submitObserverSync(CoreHost core, ServingSession session) {
+    ClientRequest sync = createRequest(core, session);
+    sync.syncCommitPosition(null);
+    return sync;
+  }
+
   void notifyObservers(Consumer<Observer> notification) {
     for (Observer observer : observers) {
       notification.accept(observer);

@@ -15,6 +15,7 @@ import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
+import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.port.Ports;
@@ -278,12 +279,26 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
+    askObservers(timeout, cluster.getWatermarks()::answerFetch, onFetched);
+  }
+
+  @Override
+  public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
+    askObservers(timeout, () -> cluster.getWatermarks().answerSync(watermark), onSynced);
+  }
+
+  private void askObservers(
+      Duration timeout, Supplier<Answers> request, Consumer<Answers> callback) {
     double timeoutProbability = cluster.getSettings().watermarkTimeoutProbability();
-    boolean answered = !random.drawChance(timeoutProbability);
-    Answers answers =
-        timeoutProbability == 1 ? Answers.NONE : cluster.getWatermarks().createAnswers(answered);
-    long delay = answered ? random.nextLong(HostSettings.MAX_BATCHING_DELAY) : timeout.toNanos();
-    process.schedule(delay, () -> deliver(_ -> onFetched.accept(answers)));
+    Answers answers;
+    if (timeoutProbability == 1) {
+      answers = Answers.NONE;
+    } else {
+      answers = random.drawChance(timeoutProbability) ? WatermarkRegistry.NO_QUORUM : request.get();
+    }
+    long delay =
+        answers.hasQuorum() ? random.nextLong(HostSettings.MAX_BATCHING_DELAY) : timeout.toNanos();
+    process.schedule(delay, () -> deliver(_ -> callback.accept(answers)));
   }
 
   @Override

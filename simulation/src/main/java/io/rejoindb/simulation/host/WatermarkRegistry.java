@@ -10,8 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Stands for the replicas of other groups, which remember this group's committed positions. */
+/** Stands for the observers in other groups, which remember this group's committed positions. */
 public final class WatermarkRegistry {
+  static final Answers NO_QUORUM = new Answers(List.of(), List.of(new MemberName("observer")));
+
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
 
   private boolean reachable = true;
@@ -22,11 +24,21 @@ public final class WatermarkRegistry {
     this.reachable = reachable;
   }
 
-  /** Returns the result of a fetch, whose messages are lost unless {@code isDelivered}. */
-  Answers createAnswers(boolean isDelivered) {
-    return reachable && isDelivered
-        ? new Answers(listWatermarks(), List.of())
-        : new Answers(List.of(), List.of(new MemberName("neighbor")));
+  Answers answerFetch() {
+    return reachable ? new Answers(listWatermarks(), List.of()) : NO_QUORUM;
+  }
+
+  Answers answerSync(Watermark watermark) {
+    if (!reachable) {
+      return NO_QUORUM;
+    }
+    recordWatermark(watermark);
+    boolean hasCompetitor =
+        watermarks.values().stream()
+            .anyMatch(other ->
+                other.epoch() >= watermark.epoch()
+                    && !other.historyId().equals(watermark.historyId()));
+    return new Answers(listWatermarks(), hasCompetitor ? NO_QUORUM.awaitedObservers() : List.of());
   }
 
   public void recordPosition(History history, LogPosition position) {

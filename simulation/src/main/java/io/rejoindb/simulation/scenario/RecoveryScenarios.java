@@ -16,22 +16,6 @@ import java.util.Objects;
 final class RecoveryScenarios {
   private RecoveryScenarios() {}
 
-  /**
-   * Intact volumes recover while the other groups are down. An empty one waits for their answer.
-   */
-  static void recoverBeforeOtherGroups(Script script) {
-    script.getGroup().cluster().getWatermarks().setReachable(false);
-    script.cutPower("ABC");
-    script.restart("ABC");
-    script.requireConvergence();
-    script.cutPower("ABC");
-    script.restart("AB");
-    script.startEmpty("C");
-    script.requireRefusal();
-    script.getGroup().cluster().getWatermarks().setReachable(true);
-    script.requireWrite();
-  }
-
   /** A write is on A, B and C only. A and B come back rolled back, and C is slow to start. */
   static void rollBackTwoHolders(Script script) {
     var backups = script.copyVolumes("AB");

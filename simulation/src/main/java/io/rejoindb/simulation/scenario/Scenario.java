@@ -57,7 +57,9 @@ public enum Scenario {
       3, 0, ReplacementScenarios::startRetiredMembersWithOutdatedFiles),
   START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS(
       3, 0, ReplacementScenarios::startRetiredMembersBeforeOtherGroups),
-  RECOVER_BEFORE_OTHER_GROUPS(3, 0, RecoveryScenarios::recoverBeforeOtherGroups),
+  RECOVER_BEFORE_OTHER_GROUPS(3, 0, ObserverScenarios::recoverBeforeOtherGroups),
+  RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
+  RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
   PAUSE_TWINS_IN_TURN(3, 0, RecoveryScenarios::pauseTwinsInTurn),
   ABANDON_HISTORY_OF_MAJORITY(

@@ -274,6 +274,16 @@ public final class Script {
         .recordPosition(Objects.requireNonNull(leader.report().history()), leader.commitPosition());
   }
 
+  void setObserversReachable(boolean reachable) {
+    group.cluster().getWatermarks().setReachable(reachable);
+  }
+
+  /** Asks the leader to sync its commit position at the observers. */
+  ClientRequest submitObserverSync() {
+    CoreHost core = group.cluster().listServingCores().getFirst();
+    return group.cluster().submitObserverSync(core, getSession(core));
+  }
+
   /** Requires that no core serves at any time within the timeout. */
   void requireRefusal() {
     check(
@@ -297,6 +307,15 @@ public final class Script {
             listProcesses(names).stream()
                 .map(Script::findObstacle)
                 .allMatch(obstacle -> obstacle != null && obstacle.kind() == kind));
+  }
+
+  void requireObstacleOnAnyMember(RecoveryObstacle.Kind kind) {
+    require(
+        "a member reports " + kind,
+        () ->
+            group.cluster().listProcesses().stream()
+                .map(Script::findObstacle)
+                .anyMatch(obstacle -> obstacle != null && obstacle.kind() == kind));
   }
 
   /**

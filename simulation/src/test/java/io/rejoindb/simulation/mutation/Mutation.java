@@ -214,7 +214,15 @@ enum Mutation {
           "evidence.getOwn().report().addedMembers().stream()")),
   RECOVERY_PRECEDES_OTHER_GROUPS(
       Scenario.START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS,
-      new Patch("Assessor", "awaitedNeighbors.isEmpty()", "true")),
+      new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),
+      new Patch("ObserverReports", "answers.hasQuorum()", "true")),
+  TIMEOUT_REPLACES_OBSERVERS(
+      Scenario.RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS,
+      new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),
+      new Patch("ObserverReports", "answers.hasQuorum()", "true")),
+  SYNC_NEEDS_NO_QUORUM(
+      Scenario.RESTORE_ALL_VOLUMES_AFTER_SYNC,
+      new Patch("ObserverSync", "answers.hasQuorum()", "true")),
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
@@ -117,13 +118,20 @@ class RepeatedForcedRecoveryTest {
   }
 
   @Test
-  void forcesARecoveryWhileOtherGroupsAreUnreachable() {
+  void aForcedRecoveryWaitsForTheObservers() {
     script.createGroup("A");
-    group.cluster().getWatermarks().setReachable(false);
+    script.setObserversReachable(false);
+    script.cutPower("ABC");
+    script.restart("A");
+    script.startEmpty("BC");
+    script.settle();
 
-    forceRecoveryAndRecordWatermark();
+    group.operator().forceRecover();
 
-    script.requireWrite();
+    script.requireRefusal();
+    script.requireObstacle("A", RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
+    script.setObserversReachable(true);
+    script.requireConvergence();
   }
 
   private void forceRecoveryAndRecordWatermark() {

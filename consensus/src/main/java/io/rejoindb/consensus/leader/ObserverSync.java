@@ -1,0 +1,75 @@
+package io.rejoindb.consensus.leader;
+
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.consensus.port.ReadCallback;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.consensus.state.Timers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Syncs a leader's commit position at the group's observers. Every recovery hears one of those, so
+ * none can then go on from a log without that position, however many volumes are rolled back.
+ */
+public final class ObserverSync {
+  private record Request(ServingSession session, LogPosition position, ReadCallback callback) {}
+
+  private final Timers timers;
+  private final OutsideWatermarks observers;
+  private final ReplicatedLog log;
+  private final Leadership leadership;
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private boolean isRoundActive;
+
+  public ObserverSync(
+      Timers timers, OutsideWatermarks observers, ReplicatedLog log, Leadership leadership) {
+    this.timers = timers;
+    this.observers = observers;
+    this.log = log;
+    this.leadership = leadership;
+  }
+
+  public void addRequest(ServingSession session, ReadCallback callback) {
+    if (leadership.isServing(session)) {
+      requests.add(new Request(session, log.getCommitPosition(), callback));
+      timers.requestTick();
+    } else {
+      callback.onRejected();
+    }
+  }
+
+  /** Starts one round for all waiting requests, and repeats it until a quorum has answered. */
+  public void tick() {
+    while (!requests.isEmpty() && !leadership.isServing(requests.getFirst().session())) {
+      requests.removeFirst().callback().onRejected();
+    }
+    if (isRoundActive || requests.isEmpty()) {
+      return;
+    }
+    isRoundActive = true;
+    Request last = requests.getLast();
+    History history = last.session().history();
+    int batchSize = requests.size();
+    observers.syncWatermark(
+        new Watermark(history.id(), history.epoch(), last.position()),
+        timers.getTiming().getObserverTimeout(),
+        answers -> {
+          isRoundActive = false;
+          timers.requestTick();
+          if (answers.hasQuorum() && leadership.isServing(last.session())) {
+            confirmRequests(batchSize);
+          }
+        });
+  }
+
+  private void confirmRequests(int requestCount) {
+    for (int i = 0; i < requestCount; i++) {
+      Request request = requests.removeFirst();
+      request.callback().onConfirmed(request.position().index());
+    }
+  }
+}

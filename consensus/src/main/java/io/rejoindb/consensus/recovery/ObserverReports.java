@@ -1,0 +1,90 @@
+package io.rejoindb.consensus.recovery;
+
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks;
+import io.rejoindb.consensus.state.Timer;
+import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the group's observers have told this process. No recovery goes on before a quorum of them
+ * has answered. They need no leader to answer, so two groups never wait for each other's recovery.
+ */
+public final class ObserverReports {
+  private final Timers timers;
+  private final OutsideWatermarks observers;
+  private final Timer refetchTimer;
+  private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
+  private List<MemberName> awaitedObservers = List.of();
+
+  public ObserverReports(Timers timers, OutsideWatermarks observers) {
+    this.timers = timers;
+    this.observers = observers;
+    this.refetchTimer = timers.createTimer();
+  }
+
+  /** Asks the observers, and runs {@code onQuorum} if a quorum answers this request. */
+  void fetchWatermarks(Runnable onQuorum) {
+    Duration timeout = timers.getTiming().getObserverTimeout();
+    refetchTimer.start(timeout.toNanos());
+    observers.fetchWatermarks(
+        timeout,
+        answers -> {
+          answers.watermarks().forEach(this::addWatermark);
+          awaitedObservers = answers.awaitedObservers();
+          if (answers.hasQuorum()) {
+            onQuorum.run();
+          }
+          timers.requestTick();
+        });
+  }
+
+  private void addWatermark(Watermark watermark) {
+    watermarks.merge(
+        watermark.historyId(),
+        watermark,
+        (known, added) -> added.position().isAfter(known.position()) ? added : known);
+  }
+
+  /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
+  int getHighestOtherEpoch(HistoryId own) {
+    return watermarks.values().stream()
+        .filter(watermark -> !watermark.historyId().equals(own))
+        .mapToInt(Watermark::epoch)
+        .max()
+        .orElse(-1);
+  }
+
+  /** Returns why a watermark forbids a recovery from {@code evidence}, or null. */
+  @Nullable RecoveryObstacle findWatermarkObstacle(Evidence evidence) {
+    return watermarks.values().stream()
+        .map(watermark -> RecoveryConditions.findWatermarkObstacle(evidence, watermark))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the wait for the observers if the last request had no quorum, and repeats that. */
+  @Nullable RecoveryObstacle findQuorumObstacle() {
+    if (awaitedObservers.isEmpty()) {
+      return null;
+    }
+    if (!refetchTimer.isRunning()) {
+      fetchWatermarks(() -> {});
+    }
+    return new RecoveryObstacle(
+        RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS,
+        awaitedObservers,
+        "only a majority of the group's observers can show that its volumes are not old copies, and "
+            + awaitedObservers
+            + " do not answer");
+  }
+}

@@ -1,0 +1,65 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.SimulatedVolume;
+import java.util.Map;
+
+/** Traces in which only the observers in other groups know that every volume is rolled back. */
+final class ObserverScenarios {
+  private ObserverScenarios() {}
+
+  /** Intact volumes wait for the observers, and recover as soon as those answer. */
+  static void recoverBeforeOtherGroups(Script script) {
+    script.setObserversReachable(false);
+    script.cutPower("ABC");
+    script.restart("ABC");
+    script.requireRefusal();
+    script.requireObstacleOnAnyMember(RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
+    script.setObserversReachable(true);
+    script.requireWrite();
+  }
+
+  /** Every volume is an old copy, and the observers start long after the group. */
+  static void restoreAllVolumesBeforeObservers(Script script) {
+    var copies = script.copyVolumes("ABC");
+    script.requireWrite();
+    script.recordWatermark();
+    var originals = script.getVolumes("ABC");
+    script.setObserversReachable(false);
+    script.cutPower("ABC");
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.startOn(copies);
+    script.tryWrite();
+    script.setObserversReachable(true);
+    requireRefusalUntilOriginalsReturn(script, originals);
+  }
+
+  /** A sync waits for the observers. Every volume is rolled back as soon as it has completed. */
+  static void restoreAllVolumesAfterSync(Script script) {
+    var copies = script.copyVolumes("ABC");
+    script.requireWrite();
+    script.setObserversReachable(false);
+    ClientRequest sync = script.submitObserverSync();
+    script.settle();
+    script.setObserversReachable(true);
+    script.require(
+        "the sync completes", () -> sync.getOutcome() == ClientRequest.Outcome.READ_CONFIRMED);
+    var originals = script.getVolumes("ABC");
+    script.cutPower("ABC");
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.startOn(copies);
+    script.tryWrite();
+    requireRefusalUntilOriginalsReturn(script, originals);
+  }
+
+  private static void requireRefusalUntilOriginalsReturn(
+      Script script, Map<Member, SimulatedVolume> originals) {
+    script.requireRefusal();
+    script.requireObstacleOnAnyMember(RecoveryObstacle.Kind.BEHIND_WATERMARK);
+    script.cutPower("ABC");
+    script.startOn(originals);
+    script.requireWrite();
+  }
+}

@@ -1,0 +1,92 @@
+package io.rejoindb.topology;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The groups whose members keep one group's watermarks. The choice depends only on the layout: a
+ * coordinator on a restored volume must find them again.
+ *
+ * <p>Observers are whole groups, because the placement rules keep a majority of each group outside
+ * any one zone. A write quorum is a majority of each of them, so it intersects every read quorum,
+ * also that of an earlier or later layout which has one of the same {@code seniorGroups}.
+ *
+ * @param groups empty in a cluster of one group
+ * @param seniorGroups those of {@code groups} that have been observers for longest. The others may
+ *     lack what was synced before they were chosen.
+ */
+record Observers(List<GroupId> groups, List<GroupId> seniorGroups, int groupSize) {
+  static final int MAX_GROUP_COUNT = 3;
+
+  /**
+   * Draws pseudo-random groups: a random graph has a logarithmic diameter, unlike a ring with fixed
+   * offsets. A group draws among those that existed at its creation. Later groups only make up for
+   * too few or removed ones, so that it never loses an observer that still exists.
+   */
+  static Observers choose(ClusterLayout layout, GroupId group) {
+    List<Integer> idLimits =
+        layout.getBatches().stream()
+            .map(batch -> batch.idLimit())
+            .filter(idLimit -> idLimit > Math.max(1, group.value()))
+            .toList();
+    List<GroupId> groups =
+        idLimits.stream()
+            .flatMap(idLimit -> drawOtherGroups(group, idLimit))
+            .filter(layout::hasGroup)
+            .distinct()
+            .limit(MAX_GROUP_COUNT)
+            .toList();
+    List<GroupId> initialGroups =
+        idLimits.stream()
+            .limit(1)
+            .flatMap(idLimit -> drawOtherGroups(group, idLimit).limit(MAX_GROUP_COUNT))
+            .filter(groups::contains)
+            .toList();
+    return new Observers(
+        groups,
+        initialGroups.isEmpty() ? groups.stream().limit(1).toList() : initialGroups,
+        layout.groupSize());
+  }
+
+  /** Returns a random sequence that is the same in every process. */
+  static Random createRandom(GroupId group) {
+    // The algorithm of Random is fixed by its specification, so every JDK agrees.
+    return new Random(group.value() * 0x9E3779B97F4A7C15L);
+  }
+
+  private static Stream<GroupId> drawOtherGroups(GroupId group, int idLimit) {
+    Random random = createRandom(group);
+    return IntStream.generate(() -> random.nextInt(idLimit - 1))
+        .distinct()
+        .limit(idLimit - 1)
+        .mapToObj(offset -> new GroupId((group.value() + 1 + offset) % idLimit));
+  }
+
+  List<Neighbors.Position> listSeats() {
+    return groups.stream()
+        .flatMap(group ->
+            IntStream.range(0, groupSize).mapToObj(index -> new Neighbors.Position(group, index)))
+        .toList();
+  }
+
+  /** Returns whether a majority of all seats, and of one senior group, have answered. */
+  boolean isReadQuorum(ToIntFunction<GroupId> countAnswers) {
+    return groups.isEmpty()
+        || (2 * groups.stream().mapToInt(countAnswers).sum() > groups.size() * groupSize
+            && seniorGroups.stream().anyMatch(group -> hasMajority(group, countAnswers)));
+  }
+
+  /** Returns whether a majority of each group has answered. */
+  boolean isWriteQuorum(ToIntFunction<GroupId> countAnswers) {
+    return groups.stream().allMatch(group -> hasMajority(group, countAnswers));
+  }
+
+  private boolean hasMajority(GroupId group, ToIntFunction<GroupId> countAnswers) {
+    return 2 * countAnswers.applyAsInt(group) > groupSize;
+  }
+}

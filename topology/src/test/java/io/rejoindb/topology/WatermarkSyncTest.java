@@ -1,0 +1,113 @@
+package io.rejoindb.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.topology.ManualNetwork.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WatermarkSyncTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 0);
+  private static final GroupId GROUP = new GroupId(0);
+  private static final Duration TIMEOUT = Duration.ofMillis(900);
+  private static final Watermark WATERMARK = createWatermark(1, 1);
+
+  private final ManualNetwork network = new ManualNetwork(LAYOUT);
+  private final List<Replica> replicas = network.startAllReplicas();
+  private final List<LocalDisk> disks = new ArrayList<>();
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeDisks() throws IOException {
+    for (LocalDisk disk : disks) {
+      disk.close();
+    }
+  }
+
+  @Test
+  void completesOnlyOnceAMajorityHasWrittenTheFile() throws IOException {
+    List<Runnable> pendingWrites = new ArrayList<>();
+    attachFile(3, Runnable::run);
+    WatermarkFile slowFile = attachFile(4, pendingWrites::add);
+
+    var result = startSync(WATERMARK);
+    network.advanceTime(TIMEOUT.dividedBy(2));
+    assertThat(result).isNotDone();
+    pendingWrites.forEach(Runnable::run);
+    network.advanceTime(Duration.ZERO);
+
+    assertThat(result).isCompletedWithValueMatching(Answers::hasQuorum);
+    assertThat(slowFile.read()).containsExactly(new GroupWatermark(GROUP, WATERMARK));
+  }
+
+  @Test
+  void anObserverWithoutAVolumeDoesNotCount() throws IOException {
+    attachFile(3, Runnable::run);
+
+    assertThat(syncWatermark(WATERMARK).awaitedObservers())
+        .extracting(MemberName::value)
+        .containsExactly("orders-1-1", "orders-1-2");
+  }
+
+  @Test
+  void onlyTheFirstHistoryOfAnEpochAndLaterEpochsAreSynced() throws IOException {
+    attachFile(3, Runnable::run);
+    attachFile(4, Runnable::run);
+
+    assertThat(syncWatermark(WATERMARK).hasQuorum()).isTrue();
+    assertThat(syncWatermark(createWatermark(2, 1)).hasQuorum()).isFalse();
+    assertThat(syncWatermark(createWatermark(3, 0)).hasQuorum()).isFalse();
+    assertThat(syncWatermark(createWatermark(4, 2)).hasQuorum()).isTrue();
+  }
+
+  private WatermarkFile attachFile(int replicaIndex, Executor blockingExecutor) throws IOException {
+    disks.add(LocalDisk.lock(Files.createDirectory(directory.resolve("volume-" + replicaIndex))));
+    WatermarkFile file = new WatermarkFile(disks.getLast(), 2);
+    replicas
+        .get(replicaIndex)
+        .agent
+        .getWatermarkStore()
+        .attachFile(file, List.of(), blockingExecutor, Runnable::run);
+    return file;
+  }
+
+  private CompletableFuture<Answers> startSync(Watermark watermark) {
+    CompletableFuture<Answers> result = new CompletableFuture<>();
+    replicas.getFirst().agent.syncWatermark(watermark, TIMEOUT, result::complete);
+    return result;
+  }
+
+  private Answers syncWatermark(Watermark watermark) {
+    var result = startSync(watermark);
+    network.advanceTime(TIMEOUT);
+    assertThat(result).isDone();
+    return result.join();
+  }
+
+  private static Watermark createWatermark(int historyNumber, int epoch) {
+    return new Watermark(
+        new HistoryId(new UUID(0, historyNumber)),
+        epoch,
+        new LogPosition(new Term(3), new LogIndex(700)));
+  }
+}
