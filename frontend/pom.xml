@@ -21,6 +21,11 @@
   <dependencies>
     <dependency>
       <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-connection</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
       <artifactId>rejoindb-records</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -33,6 +38,13 @@
       <groupId>io.rejoindb</groupId>
       <artifactId>rejoindb-admin</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-connection</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.rejoindb</groupId>

@@ -25,12 +25,13 @@ final class CallEndDetector {
 
   /** Returns whether the client is redis-py. Frameworks append their own name to that name. */
   boolean isSupportedLibrary() {
-    return client.libraryName.startsWith("redis-py");
+    return client.session.getLibraryName().startsWith("redis-py");
   }
 
   /** Returns whether the input so far is a whole call, provided that it ends with a request. */
   boolean isWholeCall() {
-    return burstBytes <= MAX_UNSPLIT_BYTES || client.commandCount - burstStartCommandCount == 1;
+    return burstBytes <= MAX_UNSPLIT_BYTES
+        || client.session.getCommandCount() - burstStartCommandCount == 1;
   }
 
   /**
@@ -42,7 +43,7 @@ final class CallEndDetector {
     boolean startsCall = isIdle && isSupportedLibrary() && isWholeCall();
     if (isIdle) {
       burstBytes = 0;
-      burstStartCommandCount = client.commandCount;
+      burstStartCommandCount = client.session.getCommandCount();
     }
     burstBytes += byteCount;
     return startsCall;

@@ -1,95 +1,94 @@
 package io.rejoindb.frontend;
 
-import io.rejoindb.config.AccessRole;
-import io.rejoindb.config.PasswordHashes;
+import io.rejoindb.connection.command.CommandContext;
+import io.rejoindb.connection.session.ClientSession;
+import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.Transaction;
+import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.routing.SessionCheck;
-import io.rejoindb.resp.RespVersion;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/**
- * What a connection's commands have set. Only the connection's event loop writes it. {@code CLIENT
- * LIST} reads single fields without synchronization, and may see earlier values.
- */
-final class ClientState {
-  final long id;
+/** What a replica keeps for one connection. Confined to the connection's event loop. */
+final class ClientState implements CommandContext {
+  final ClientSession session;
   final FrontendContext context;
-  final String remoteAddress;
   final SessionCheck sessionCheck = new SessionCheck();
-  final ConnectionMemory memory;
   final RequestSequence sequence;
-  final Transaction transaction;
+  final Watches watches = new Watches();
+  final Transaction<Request> transaction;
   final ReadRedirects readRedirects;
   final DeliveryDelay deliveryDelay;
   final DefaultConnectionDetector defaultConnection = new DefaultConnectionDetector(this);
   final SelfRedirects selfRedirects = new SelfRedirects(this);
 
-  RespVersion version = RespVersion.RESP2;
-
-  /** Null until the connection has authenticated, if that is required. */
-  @Nullable AccessRole role;
-
-  /** The line of {@code password-hashes} that gave the connection its role, if one did. */
-  PasswordHashes.@Nullable Entry passwordEntry;
-
-  String name = "";
-  String libraryName = "";
-  String libraryVersion = "";
-
   /** Whether the client has sent {@code RJ.STANDBY}, and so keeps a connection to the standby. */
   boolean followsStandby;
 
   boolean acceptsGroupRedirects;
-
   boolean acceptsFeedProgress;
 
   /** Whether another leader may have executed a request of this connection. */
   boolean hasForwardedRequest;
 
-  /** Whether the connection ends after the replies to the commands so far. */
-  boolean isQuitting;
-
-  final long creationNanos;
-  long lastCommandNanos;
-  int lastCommandIndex = CommandStatistics.UNKNOWN_INDEX;
-  long commandCount;
-
-  ClientState(long id, FrontendContext context, String remoteAddress) {
-    this.id = id;
+  ClientState(ClientSession session, FrontendContext context) {
+    this.session = session;
     this.context = context;
-    // InetSocketAddress.toString() starts with an optional host name and a slash.
-    this.remoteAddress = remoteAddress.substring(remoteAddress.indexOf('/') + 1);
-    creationNanos = context.loops().getCoreLoop().getNanos();
-    lastCommandNanos = creationNanos;
-    memory = ConnectionMemory.open(context.memoryBudget());
-    sequence = new RequestSequence(memory.replies());
-    transaction = new Transaction(memory.requests());
+    sequence = new RequestSequence(session.getMemory().replies());
+    transaction = new Transaction<>(session.getMemory().requests(), watches);
     readRedirects = new ReadRedirects(context.topology());
-    deliveryDelay = new DeliveryDelay(context, creationNanos);
-    reset();
+    deliveryDelay = new DeliveryDelay(context, session.getCreationNanos());
   }
 
-  /** Restores the state of a new connection. */
-  void reset() {
-    transaction.discard();
+  @Override
+  public ClientSession getSession() {
+    return session;
+  }
+
+  @Override
+  public ConnectionContext getConnectionContext() {
+    return context.connections();
+  }
+
+  @Override
+  public Transaction<Request> getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  public boolean isClusterMode() {
+    return true;
+  }
+
+  @Override
+  public boolean isPrimary() {
+    return context.replica().findSession() != null;
+  }
+
+  @Override
+  public void resetBackend() {
     sequence.setIndependentWrites(false);
-    version = RespVersion.RESP2;
-    role = context.authenticator().isRequired() ? null : AccessRole.ADMINISTRATOR;
-    passwordEntry = null;
-    name = "";
     followsStandby = false;
     readRedirects.setReadOnly(false);
     sessionCheck.resetCheck(null, null);
   }
 
-  boolean isPasswordRevoked() {
-    return passwordEntry != null
-        && !context.authenticator().passwordHashes().get().contains(passwordEntry);
+  @Override
+  public void addCapabilities(List<String> capabilities) {
+    if (capabilities.contains("independent-writes")) {
+      sequence.setIndependentWrites(true);
+    }
+    if (capabilities.contains("elapsed-time")) {
+      deliveryDelay.recordElapsedTime(0);
+    }
+    acceptsGroupRedirects |= capabilities.contains("group-redirects");
+    acceptsFeedProgress |= capabilities.contains("feed-progress");
   }
 
-  void recordCommand(int commandIndex, long nowNanos) {
-    lastCommandIndex = commandIndex;
-    lastCommandNanos = nowNanos;
-    commandCount++;
+  /**
+   * Returns whether a transaction is open, or this process has executed a {@code WATCH} for one.
+   */
+  boolean isTransactionActive() {
+    return transaction.isOpen() || watches.isStarted();
   }
 }

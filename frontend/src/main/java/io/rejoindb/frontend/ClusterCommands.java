@@ -1,16 +1,17 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.List;
 import java.util.function.Function;
 
-/** The subcommands of {@code CLUSTER}. */
+/** The commands of the Cluster protocol. */
 final class ClusterCommands {
   private ClusterCommands() {}
 
-  static List<LocalCommand> createCommands() {
+  static List<LocalCommand<ClientState>> createCommands() {
     return List.of(
         createTopologyCommand("cluster|slots", ClusterCommands::describeSlots),
         createTopologyCommand(
@@ -19,6 +20,10 @@ final class ClusterCommands {
             "cluster|nodes", client -> client.context.topologyReplies().getNodes()),
         LocalCommand.create(
             "cluster|info", 2, (client, _) -> describeCluster(client.context.topology())),
+        // Followers redirect reads in either mode, so that every read is linearizable.
+        LocalCommand.create("readonly", 1, (client, _) -> setReadOnly(client, true)),
+        LocalCommand.create("readwrite", 1, (client, _) -> setReadOnly(client, false)),
+        LocalCommand.create("asking", 1, (client, _) -> client.selfRedirects.executeAsking()),
         LocalCommand.create("cluster|myid", 2, (client, _) -> executeMyId(client)),
         LocalCommand.create(
             "cluster|keyslot",
@@ -39,9 +44,14 @@ final class ClusterCommands {
     }
     boolean splitsPipelines =
         client.readRedirects.isReadOnly()
-            && client.libraryName.startsWith("redis-py")
-            && !client.libraryVersion.startsWith("5.0.");
+            && client.session.getLibraryName().startsWith("redis-py")
+            && !client.session.getLibraryVersion().startsWith("5.0.");
     return splitsPipelines ? replies.getLeaderSlots() : replies.getSlots();
+  }
+
+  private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
+    client.readRedirects.setReadOnly(isReadOnly);
+    return Reply.OK;
   }
 
   private static Reply executeMyId(ClientState client) {
@@ -50,7 +60,7 @@ final class ClusterCommands {
   }
 
   /** A client that got too few groups would omit the others from SCAN and FLUSHALL. */
-  private static LocalCommand createTopologyCommand(
+  private static LocalCommand<ClientState> createTopologyCommand(
       String name, Function<ClientState, Reply> replyGetter) {
     return LocalCommand.create(
         name,

@@ -4,6 +4,12 @@ import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.connection.command.Errors;
+import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.command.LocalInterpreter;
+import io.rejoindb.connection.metrics.CommandId;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.connection.session.Transaction;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
@@ -14,16 +20,14 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one connection's commands, answers the local ones, and makes requests of the others. */
 final class CommandInterpreter {
   private static final String WATCH = CommandSpecs.WATCH.getName();
 
-  private static final Reply NO_AUTH = Reply.error("NOAUTH Authentication required.");
-
   private final ClientState client;
+  private final LocalInterpreter<ClientState> local;
   private final Topology topology;
   private final BooleanSupplier hasUnfinishedRequests;
   private final ResendBarrier resendBarrier;
@@ -31,13 +35,14 @@ final class CommandInterpreter {
   // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
   private byte[] lastName = new byte[0];
   private @Nullable CommandSpec lastCommand;
-  private int lastCommandIndex;
+  private CommandId lastCommandId = CommandId.UNKNOWN;
 
   CommandInterpreter(
       ClientState client, BooleanSupplier hasUnfinishedRequests, ResendBarrier resendBarrier) {
     this.resendBarrier = resendBarrier;
     this.hasUnfinishedRequests = hasUnfinishedRequests;
     this.client = client;
+    local = new LocalInterpreter<>(ReplicaCommands.TABLE, client);
     this.topology = client.context.topology();
   }
 
@@ -48,21 +53,21 @@ final class CommandInterpreter {
       lastName = arguments[0];
       if (!command.equals(lastCommand)) {
         lastCommand = command;
-        lastCommandIndex = CommandStatistics.getCommandIndex(command.getName());
+        lastCommandId = CommandId.of(command.getName());
       }
       Exchange exchange =
           command.equals(CommandSpecs.WATCH)
               ? interpretWatch(arguments)
-              : interpretDataCommand(command.resolveVariant(client.role), arguments);
-      return exchange.setCommandIndex(lastCommandIndex);
+              : interpretDataCommand(command.resolveVariant(client.session.findRole()), arguments);
+      return exchange.setCommand(lastCommandId);
     }
-    LocalArguments words = new LocalArguments(arguments);
-    LocalCommand localCommand = LocalCommandTable.find(words);
-    if (localCommand != null) {
-      return interpretLocalCommand(localCommand, words)
-          .setCommandIndex(CommandStatistics.getCommandIndex(localCommand.name()));
+    Exchange localExchange = local.tryInterpretCommand(arguments);
+    if (localExchange != null) {
+      return localExchange;
     }
-    return command != null ? interpretDataCommand(command, arguments) : rejectUnknown(words);
+    return command != null
+        ? interpretDataCommand(command, arguments)
+        : local.rejectUnknownCommand(arguments);
   }
 
   /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
@@ -74,89 +79,28 @@ final class CommandInterpreter {
     return Request.computeSize(arguments) + Math.min(watchSetBytes, WatchSet.MAX_SIZE_BYTES);
   }
 
-  /** Answers a command that was not decoded, which aborts a transaction and stops later writes. */
-  Exchange refuseCommand(Reply error) {
-    client.transaction.markFailed();
-    return Exchange.ofRefusal(error);
-  }
-
-  /** Answers a command with {@code error}, which also aborts an open transaction. */
-  private Exchange rejectCommand(Reply error) {
-    client.transaction.markFailed();
-    return Exchange.ofReply(error);
-  }
-
   private Exchange rejectWrite(Reply error) {
-    return RequestSequence.isNotApplied(error) ? refuseCommand(error) : rejectCommand(error);
-  }
-
-  private Exchange rejectUnknown(LocalArguments words) {
-    String name = words.getKeyword(0);
-    // A web page can make a browser send HTTP to a loopback port. Its body must not be executed.
-    client.isQuitting |= name.equals("post") || name.equals("host:");
-    if (!LocalCommandTable.isContainer(name)) {
-      return rejectCommand(Errors.createUnknownCommand(words.values()));
-    }
-    return rejectCommand(
-        words.getCount() == 1
-            ? Errors.createWrongArity(name)
-            : Errors.createUnknownSubcommand(words.values()));
-  }
-
-  private Exchange interpretLocalCommand(LocalCommand command, LocalArguments words) {
-    if (!command.acceptsWordCount(words.getCount())) {
-      return rejectCommand(Errors.createWrongArity(command.name()));
-    }
-    if (client.role == null && command.needsAuthentication()) {
-      return rejectCommand(NO_AUTH);
-    }
-    if (!client.transaction.isOpen()) {
-      return command.handler().execute(client, words);
-    }
-    return switch (command.kind()) {
-      case TRANSACTION_CONTROL, ALWAYS -> command.handler().execute(client, words);
-      case NO_TRANSACTION, HANDSHAKE -> rejectWithinTransaction(command.name());
-      case ORDINARY -> queueLocalCommand(command, words);
-    };
-  }
-
-  /**
-   * The command runs when the replies are merged, after later commands. So {@code UNWATCH} must not
-   * affect those, and their {@code AUTH} or {@code RESET} must not change its role.
-   */
-  private Exchange queueLocalCommand(LocalCommand command, LocalArguments words) {
-    AccessRole queuedRole = client.role;
-    Supplier<Reply> action =
-        () -> {
-          AccessRole currentRole = client.role;
-          client.role = queuedRole;
-          try {
-            return command.handler().executeInTransaction(client, words);
-          } finally {
-            client.role = currentRole;
-          }
-        };
-    return client.transaction.queueAction(
-        command.name().equals("unwatch") ? () -> Reply.OK : action,
-        Request.computeSize(words.values()));
+    return RequestSequence.isNotApplied(error)
+        ? local.refuseCommand(error)
+        : local.rejectCommand(error);
   }
 
   private Exchange interpretDataCommand(CommandSpec command, byte[][] arguments) {
-    Reply error = findAccessError(command);
+    Reply error = local.findAccessError(command.getRequiredRole(), command.getName());
     error = error != null ? error : command.validate(arguments);
     if (error != null) {
-      return rejectCommand(error);
+      return local.rejectCommand(error);
     }
     Reply delayError = command.isWrite() ? client.deliveryDelay.findError() : null;
     if (delayError != null) {
       // A suspend or the drift of a clock adds to the delay of every later write.
-      client.isQuitting = true;
-      return refuseCommand(delayError);
+      client.session.quit();
+      return local.refuseCommand(delayError);
     }
     int slot = command.computeSlot(arguments);
     Reply groupError = client.defaultConnection.checkCommand(slot);
     if (groupError != null) {
-      return rejectCommand(groupError);
+      return local.rejectCommand(groupError);
     }
     if (command.equals(CommandSpecs.CHANGES)) {
       return interpretFeedCommand(arguments, slot);
@@ -165,32 +109,31 @@ final class CommandInterpreter {
         slot == Request.NO_SLOT ? JedisScans.findRequiredSlot(client, command, arguments) : slot;
     error = findRoutingError(requiredSlot, command.isWrite() || client.transaction.isOpen());
     if (error != null) {
-      Exchange queued =
-          RequestSequence.isRedirection(error)
-              ? client.transaction.tryQueueRedirectedCommand()
-              : null;
-      if (queued != null) {
-        return queued;
+      if (RequestSequence.isRedirection(error)
+          && client.transaction.isOpen()
+          && client.watches.isStarted()) {
+        client.watches.markCommandRedirected();
+        return Exchange.ofReply(Transaction.QUEUED);
       }
-      return command.isWrite() ? rejectWrite(error) : rejectCommand(error);
+      return command.isWrite() ? rejectWrite(error) : local.rejectCommand(error);
     }
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
     return client.transaction.isOpen()
-        ? client.transaction.queueRequest(request)
-        : Exchange.ofRequest(request);
+        ? client.transaction.queueCommand(request, request.getSizeBytes())
+        : new RecordExchange(request);
   }
 
   /** A cursor stays with its group, also if the slot of the command's key has moved. */
   private Exchange interpretFeedCommand(byte[][] arguments, int slot) {
     if (client.transaction.isOpen()) {
-      return rejectWithinTransaction(CommandSpecs.CHANGES.getName());
+      return local.rejectWithinTransaction(CommandSpecs.CHANGES.getName());
     }
     try {
       FeedRequest request =
           FeedCommand.parseRequest(arguments, topology.getOwnGroup(), client.acceptsFeedProgress);
       if (!request.group().equals(topology.getOwnGroup())
           && topology.getLayout().isRemoved(request.group())) {
-        return rejectCommand(
+        return local.rejectCommand(
             Reply.error(
                 "CURSORINVALID the cursor is from group "
                     + request.group()
@@ -201,45 +144,31 @@ final class CommandInterpreter {
               ? findRoutingError(request.cursor() == null ? slot : Request.NO_SLOT, false)
               : GroupRedirects.createOneTimeRedirect(client, slot, request.group());
       return error != null
-          ? rejectCommand(error)
-          : Exchange.ofRequest(Request.ofFeed(request, arguments, slot));
+          ? local.rejectCommand(error)
+          : new RecordExchange(Request.ofFeed(request, arguments, slot));
     } catch (CommandException invalid) {
-      return rejectCommand(invalid.toReply());
+      return local.rejectCommand(invalid.toReply());
     }
   }
 
   private Exchange interpretWatch(byte[][] arguments) {
     if (arguments.length < 2) {
-      return rejectCommand(Errors.createWrongArity(WATCH));
+      return local.rejectCommand(Errors.createWrongArity(WATCH));
     }
-    if (client.role == null) {
-      return rejectCommand(NO_AUTH);
+    Reply accessError = local.findAccessError(AccessRole.READ_ONLY, WATCH);
+    if (accessError != null) {
+      return local.rejectCommand(accessError);
     }
     if (client.transaction.isOpen()) {
-      return rejectWithinTransaction(WATCH);
+      return local.rejectWithinTransaction(WATCH);
     }
     int slot = CommandSpecs.WATCH.computeSlot(arguments);
     Reply error = findRoutingError(slot, true);
     if (error != null) {
-      client.transaction.markWatchRejected();
+      client.watches.markWatchRejected();
       return rejectWrite(error);
     }
-    return Exchange.ofRequest(client.transaction.watchKeys(arguments, slot));
-  }
-
-  private Exchange rejectWithinTransaction(String name) {
-    return rejectCommand(
-        Reply.error("ERR Command '" + name + "' not allowed inside a transaction"));
-  }
-
-  private @Nullable Reply findAccessError(CommandSpec command) {
-    AccessRole role = client.role;
-    if (role == null) {
-      return NO_AUTH;
-    }
-    return role.includes(command.getRequiredRole())
-        ? null
-        : Errors.createNoPermission(role, command.getName());
+    return new RecordExchange(client.watches.watchKeys(arguments, slot));
   }
 
   private @Nullable Reply findRoutingError(int slot, boolean isWrite) {
@@ -272,6 +201,6 @@ final class CommandInterpreter {
     if (client.transaction.isOpen()) {
       return redirection;
     }
-    return client.transaction.replaceWatchedRedirection(slot, redirection);
+    return client.watches.replaceWatchedRedirection(slot, redirection);
   }
 }

@@ -1,6 +1,7 @@
 package io.rejoindb.frontend;
 
 import io.netty.channel.EventLoop;
+import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Watermark;
 import java.util.Optional;

@@ -35,7 +35,7 @@ final class DefaultConnectionDetector {
     boolean isGroupUnknown =
         hasRequestedNodeId
             && !hasSentKey
-            && client.libraryName.startsWith("Lettuce")
+            && client.session.getLibraryName().startsWith("Lettuce")
             && client.context.topology().listGroups().size() > 1;
     return isGroupUnknown ? UNKNOWN_GROUP_ERROR : null;
   }

@@ -37,7 +37,7 @@ final class DeliveryDelay {
     if (!isReported) {
       return null;
     }
-    long ageNanos = context.loops().getCoreLoop().getNanos() - creationNanos;
+    long ageNanos = context.connections().getNanos() - creationNanos;
     long delayMillis = TimeUnit.NANOSECONDS.toMillis(ageNanos) - elapsedMillis;
     if (delayMillis < MIN_CHECKED_DELAY_MILLIS) {
       return null;

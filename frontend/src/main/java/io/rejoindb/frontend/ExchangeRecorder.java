@@ -2,16 +2,13 @@ package io.rejoindb.frontend;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.records.request.Request;
-import io.rejoindb.resp.Reply;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Records the answered exchanges of one event loop. It counts each in memory of its own, and passes
- * a few hundred a second to the shared {@link Diagnostics}.
- */
+/** Samples the answered requests of one event loop, a few hundred a second, for the diagnostics. */
 final class ExchangeRecorder {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -23,7 +20,9 @@ final class ExchangeRecorder {
 
   private static final int MAX_DOUBLING_COUNT = 11;
 
-  private final CommandStatistics commandStatistics = new CommandStatistics();
+  private final SlowLog slowLog;
+  private final HotKeys hotKeys;
+  private final SlotStatistics slotStatistics;
 
   /** A fixed interval could stay in phase with a client's sequence of commands. */
   private final SplittableRandom random = new SplittableRandom(0);
@@ -35,28 +34,25 @@ final class ExchangeRecorder {
   private int samplingInterval = 1;
   private int unsampledCount;
 
-  CommandStatistics getCommandStatistics() {
-    return commandStatistics;
+  ExchangeRecorder(SlowLog slowLog, HotKeys hotKeys, SlotStatistics slotStatistics) {
+    this.slowLog = slowLog;
+    this.hotKeys = hotKeys;
+    this.slotStatistics = slotStatistics;
   }
 
-  void recordExchange(ClientState client, Exchange exchange, Reply reply, long nowNanos) {
-    long latencyNanos = nowNanos - exchange.getArrivalNanos();
-    commandStatistics.recordCall(exchange.getCommandIndex(), latencyNanos, reply);
-    if (!exchange.hasMeasuredRequest()) {
-      return;
-    }
+  void recordRequest(ClientSession session, Request request, long latencyNanos, long nowNanos) {
     if (sampleCount == 0 || nowNanos - windowStartNanos >= WINDOW_NANOS) {
       startWindow(nowNanos);
     }
     if (++unsampledCount >= samplingInterval) {
-      takeSample(client.context.diagnostics(), exchange.getRequest(), nowNanos);
+      takeSample(request, nowNanos);
     }
-    SlowLog slowLog = client.context.diagnostics().slowLog;
+
     if ((slowEntryCount < MAX_SLOW_ENTRIES_PER_WINDOW || latencyNanos > 2 * maxLoggedNanos)
         && slowLog.isSlow(latencyNanos)) {
       slowEntryCount++;
       maxLoggedNanos = Math.max(maxLoggedNanos, latencyNanos);
-      slowLog.addEntry(client, exchange.getRequest(), latencyNanos);
+      slowLog.addEntry(session, request, latencyNanos);
     }
   }
 
@@ -70,13 +66,13 @@ final class ExchangeRecorder {
   }
 
   /** A sample's weight is the number of requests since the previous sample. */
-  private void takeSample(Diagnostics diagnostics, Request request, long nowNanos) {
+  private void takeSample(Request request, long nowNanos) {
     if (request.getSlot() != Request.NO_SLOT) {
-      diagnostics.slotStatistics.addSample(request, unsampledCount);
+      slotStatistics.addSample(request, unsampledCount);
     }
     byte[] key = findFirstKey(request);
     if (key != null) {
-      diagnostics.hotKeys.addSample(key, unsampledCount, nowNanos);
+      hotKeys.addSample(key, unsampledCount, nowNanos);
     }
     unsampledCount = 0;
     sampleCount++;

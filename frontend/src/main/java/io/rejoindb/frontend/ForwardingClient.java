@@ -1,5 +1,6 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.records.routing.ForwardedRequest;
 import io.rejoindb.records.routing.ForwardingStream;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,11 @@ final class ForwardingClient implements ForwardingStream.Client {
 
   @Override
   public ForwardedRequest.@Nullable ClientAttributes findAttributes() {
-    return client.role == null
+    AccessRole role = client.session.findRole();
+    return role == null
         ? null
         : new ForwardedRequest.ClientAttributes(
-            client.role,
-            client.sessionCheck.findWatermark(),
-            client.sequence.hasIndependentWrites());
+            role, client.sessionCheck.findWatermark(), client.sequence.hasIndependentWrites());
   }
 
   @Override

@@ -1,22 +1,24 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.consensus.model.ClusterId;
-import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.topology.Topology;
+import java.time.Duration;
 
-/** What all connections of a process share. Every part is thread-safe. */
+/**
+ * What all connections of a replica share. Every part is thread-safe.
+ *
+ * @param holdTimeout how long requests wait for a leader before they get {@code NOTAPPLIED}
+ */
 record FrontendContext(
-    FrontendOptions options,
+    Duration holdTimeout,
+    ConnectionContext connections,
     ClusterId clusterId,
-    Authenticator authenticator,
     Topology topology,
     LocalReplica replica,
     RequestService requests,
     TopologyReplies topologyReplies,
-    MemoryBudget memoryBudget,
-    RequestCountLimit requestCountLimit,
     Diagnostics diagnostics,
-    ConnectionLoops loops,
     RequestMirror mirror,
     HandoverState handover) {}

@@ -16,7 +16,7 @@ final class GroupRedirects {
 
   /** Like {@link #createRedirect}, with {@code ASK}, which leaves a client's slot map unchanged. */
   static Reply createOneTimeRedirect(ClientState client, int slot, GroupId group) {
-    return Errors.convertToAsk((Reply.SimpleError) createRedirect(client, slot, group));
+    return Redirections.convertToAsk((Reply.SimpleError) createRedirect(client, slot, group));
   }
 
   /** Gossip may know a later owner than {@code loggedOwner}, or not yet that the slot has left. */
@@ -45,7 +45,7 @@ final class GroupRedirects {
       return Reply.error("NOTAPPLIED no address of group " + owner + " is known");
     }
     if (!client.acceptsGroupRedirects) {
-      return Errors.createMoved(slot, addresses.getFirst());
+      return Redirections.createMoved(slot, addresses.getFirst());
     }
     SlotMap slotMap = topology.getSlotMap();
     SlotRange range =

@@ -1,5 +1,12 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.command.LocalCommand;
+import io.rejoindb.connection.command.ServerIdentity;
+import io.rejoindb.connection.metrics.CommandStatistics;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.resp.Reply;
 import java.util.LinkedHashMap;
@@ -9,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code INFO}. */
-final class InfoCommand implements LocalCommand.Handler {
+final class InfoCommand implements LocalCommand.Handler<ClientState> {
   private static final String COMMAND_STATISTICS = "Commandstats";
   private static final String KEYSPACE = "Keyspace";
 
@@ -56,7 +63,7 @@ final class InfoCommand implements LocalCommand.Handler {
     if (isSelected(COMMAND_STATISTICS, requested)) {
       sections.put(
           COMMAND_STATISTICS,
-          CommandStatistics.formatLines(context.loops().listCommandStatistics()));
+          CommandStatistics.formatLines(context.connections().loops().listCommandStatistics()));
     }
     return sections;
   }
@@ -79,37 +86,38 @@ final class InfoCommand implements LocalCommand.Handler {
   }
 
   private static Map<String, List<String>> createInfoSections(FrontendContext context) {
-    FrontendMetrics metrics = context.loops().sumMetrics();
+    ConnectionMetrics metrics = context.connections().loops().sumMetrics();
     Map<String, List<String>> sections = new LinkedHashMap<>();
     sections.put(
         "Server",
         List.of(
-            "redis_version:" + ServerCommands.COMPATIBLE_VERSION,
+            "redis_version:" + ServerIdentity.COMPATIBLE_VERSION,
             "redis_mode:cluster",
-            "server_name:" + ServerCommands.SERVER_NAME,
+            "server_name:" + ServerIdentity.SERVER_NAME,
             "member_name:" + context.topology().getSelf().name(),
             "process_id:" + ProcessHandle.current().pid(),
             "tcp_port:" + context.topology().getSelf().address().port()));
     sections.put(
         "Clients",
         List.of(
-            "connected_clients:" + context.loops().getConnectionCount(),
-            "maxclients:" + context.options().maxConnectionCount(),
+            "connected_clients:" + context.connections().loops().getConnectionCount(),
+            "maxclients:" + context.connections().options().maxConnectionCount(),
             "blocked_clients:0"));
     sections.put(
         "Memory",
         List.of(
             "used_memory:"
                 + (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()),
-            "mem_clients_normal:" + context.memoryBudget().getReservedBytes()));
+            "mem_clients_normal:" + context.connections().memoryBudget().getReservedBytes()));
     // A process that is not ready holds or redirects requests; clients must not wait for it.
     sections.put("Persistence", List.of("loading:0"));
     sections.put(
         "Stats",
         List.of(
-            "total_connections_received:" + metrics.getCount(FrontendCounter.CONNECTIONS_ACCEPTED),
-            "total_commands_processed:" + metrics.getCount(FrontendCounter.COMMANDS),
-            "rejected_connections:" + metrics.getCount(FrontendCounter.CONNECTIONS_REJECTED)));
+            "total_connections_received:"
+                + metrics.getCount(ConnectionCounter.CONNECTIONS_ACCEPTED),
+            "total_commands_processed:" + metrics.getCount(ConnectionCounter.COMMANDS),
+            "rejected_connections:" + metrics.getCount(ConnectionCounter.CONNECTIONS_REJECTED)));
     sections.put(
         "Replication",
         List.of(context.replica().findSession() != null ? "role:master" : "role:slave"));

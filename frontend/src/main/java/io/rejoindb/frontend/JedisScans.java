@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.topology.Topology;
@@ -22,7 +23,7 @@ final class JedisScans {
   /** Returns the slot that the group must own to execute the command, or {@code NO_SLOT}. */
   static int findRequiredSlot(ClientState client, CommandSpec command, byte[][] arguments) {
     if (!command.equals(CommandSpecs.SCAN)
-        || !client.libraryName.startsWith("jedis")
+        || !client.session.getLibraryName().startsWith("jedis")
         || client.transaction.isOpen()) {
       return Request.NO_SLOT;
     }

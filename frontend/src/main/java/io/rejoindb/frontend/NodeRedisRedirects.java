@@ -13,7 +13,7 @@ final class NodeRedisRedirects {
   private NodeRedisRedirects() {}
 
   static boolean isNodeRedis(ClientState client) {
-    return client.libraryName.startsWith("node-redis");
+    return client.session.getLibraryName().startsWith("node-redis");
   }
 
   /** {@code SCAN} keeps {@code MOVED}: without a reload, it would return to this member forever. */
@@ -23,6 +23,6 @@ final class NodeRedisRedirects {
             && isNodeRedis(client)
             && request.listCommands().stream()
                 .noneMatch(words -> CommandSpecs.SCAN.equals(CommandSpecs.find(words[0])));
-    return needsAsk ? Errors.convertToAsk((Reply.SimpleError) redirection) : redirection;
+    return needsAsk ? Redirections.convertToAsk((Reply.SimpleError) redirection) : redirection;
   }
 }

@@ -1,6 +1,7 @@
 package io.rejoindb.frontend;
 
-import io.netty.channel.Channel;
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.resp.Reply;
@@ -42,11 +43,10 @@ final class PipelineRefusal {
   private static final Reply KEYLESS_READ_ERROR =
       Reply.error("NOTAPPLIED an earlier request of this pipeline was redirected");
 
-  private final Channel channel;
+  private final Connection connection;
   private final ClientState client;
   private final RequestSequence sequence;
-  private final RequestReader reader;
-  private final Runnable onChange;
+
   private final CallEndDetector callEndDetector;
   private boolean isActive;
   private boolean endsConnection;
@@ -69,13 +69,11 @@ final class PipelineRefusal {
   private int movedSlotsSilentCheckCount;
   private long lastSlotRedirectionCount;
 
-  /** {@code onChange} runs after each check, and must call {@link #scheduleCheck}. */
-  PipelineRefusal(Channel channel, ClientState client, RequestReader reader, Runnable onChange) {
-    this.channel = channel;
+  PipelineRefusal(Connection connection, ClientState client) {
+    this.connection = connection;
     this.client = client;
     this.sequence = client.sequence;
-    this.reader = reader;
-    this.onChange = onChange;
+
     callEndDetector = new CallEndDetector(client);
   }
 
@@ -87,9 +85,12 @@ final class PipelineRefusal {
   /** {@code isWriterIdle} says whether every decoded request has been answered. */
   void recordInput(int byteCount, boolean isWriterIdle) {
     silentCheckCount = 0;
-    if (callEndDetector.recordInput(byteCount, isWriterIdle && reader.isBetweenRequests())) {
+    if (callEndDetector.recordInput(
+        byteCount, isWriterIdle && connection.getInput().isBetweenRequests())) {
       sequence.clearEndedRefusals();
-      client.transaction.clearRefusedWatches();
+      if (!client.isTransactionActive() && !client.transaction.isRefused()) {
+        client.transaction.unwatchKeys();
+      }
       endsConnection = false;
       hasDeferredClose = false;
     }
@@ -103,7 +104,7 @@ final class PipelineRefusal {
    * and beside writes to other slots, which were executed and which they may repeat. After a close,
    * redis-py also repeats the writes of its other connections, so its first call gets the error.
    */
-  @Nullable Reply findWriteRefusal(Exchange write, int slot) {
+  @Nullable Reply findWriteRefusal(RecordExchange write, int slot) {
     Reply error = sequence.findUnreadRefusal(slot);
     if (error != null) {
       scheduleClose(write, sequence.refusesAllWrites());
@@ -112,7 +113,7 @@ final class PipelineRefusal {
   }
 
   /** Like {@link #findWriteRefusal}, for a read that would pass a redirected write. */
-  @Nullable Reply findReadRefusal(Exchange read, int slot) {
+  @Nullable Reply findReadRefusal(RecordExchange read, int slot) {
     Reply error = sequence.findUnreadRedirection(slot);
     if (error == null) {
       // The resent write to a returned slot will take effect in this group.
@@ -125,7 +126,7 @@ final class PipelineRefusal {
     return error;
   }
 
-  private void scheduleClose(Exchange blockedExchange, boolean areAllSlotsBlocked) {
+  private void scheduleClose(RecordExchange blockedExchange, boolean areAllSlotsBlocked) {
     endsConnection = true;
     if (!areAllSlotsBlocked) {
       withheldExchange = withheldExchange == null ? blockedExchange : withheldExchange;
@@ -134,7 +135,7 @@ final class PipelineRefusal {
         && !blockedExchange.precedesResend()
         && !canDeferClose()) {
       unansweredRequest = blockedExchange;
-      client.isQuitting = true;
+      client.session.quit();
     }
   }
 
@@ -168,7 +169,7 @@ final class PipelineRefusal {
       scheduleCheck();
     }
     // Undecoded input waits for the memory of the earlier exchanges.
-    return !reader.hasInput() && silentCheckCount < PAUSE_CHECK_COUNT;
+    return !connection.getInput().hasInput() && silentCheckCount < PAUSE_CHECK_COUNT;
   }
 
   /**
@@ -177,11 +178,12 @@ final class PipelineRefusal {
   void scheduleCheck() {
     if ((isActive || sequence.isRedirectionOpen())
         && scheduledCheck == null
-        && !reader.hasInput()
-        && (silentCheckCount < PAUSE_CHECK_COUNT || reader.isBetweenRequests())) {
+        && !connection.getInput().hasInput()
+        && (silentCheckCount < PAUSE_CHECK_COUNT || connection.getInput().isBetweenRequests())) {
       scheduledCheck =
-          channel
-              .eventLoop()
+          connection
+              .getLoop()
+              .getEventLoop()
               .schedule(this::checkInput, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
@@ -196,8 +198,8 @@ final class PipelineRefusal {
 
   private void checkInput() {
     scheduledCheck = null;
-    boolean isAtBoundary = reader.isBetweenRequests();
-    silentCheckCount = reader.hasInput() ? 0 : silentCheckCount + 1;
+    boolean isAtBoundary = connection.getInput().isBetweenRequests();
+    silentCheckCount = connection.getInput().hasInput() ? 0 : silentCheckCount + 1;
     // redis-py pauses at the end of each call, and repeats all of a call that a close interrupts.
     boundaryCheckCount += isAtBoundary && !callEndDetector.isSupportedLibrary() ? 1 : 0;
     boolean hasPaused = isAtBoundary && silentCheckCount >= PAUSE_CHECK_COUNT;
@@ -214,12 +216,14 @@ final class PipelineRefusal {
     } else if (!isActive && (hasPaused || haveMovedSlotsPaused)) {
       sequence.endRedirection();
     }
-    onChange.run();
+    connection.advance();
   }
 
   private void endWait(boolean hasPaused) {
-    boolean needsClose = endsConnection && !client.transaction.isActive();
-    client.isQuitting |= !hasPaused || (needsClose && !canDeferClose());
+    boolean needsClose = endsConnection && !client.isTransactionActive();
+    if (!hasPaused || (needsClose && !canDeferClose())) {
+      client.session.quit();
+    }
     hasDeferredClose |= needsClose;
     endsConnection = false;
     isActive = false;

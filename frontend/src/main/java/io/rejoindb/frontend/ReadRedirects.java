@@ -39,7 +39,7 @@ final class ReadRedirects {
       return moved;
     }
     if (knownAddresses.stream().anyMatch(moved.message()::endsWith)) {
-      return Errors.convertToAsk(moved);
+      return Redirections.convertToAsk(moved);
     }
     knownAddresses = listMemberAddresses();
     return moved;

@@ -1,6 +1,7 @@
 package io.rejoindb.frontend;
 
-import io.netty.channel.Channel;
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.backend.PendingReplies;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.routing.RequestRouter;
 import io.rejoindb.resp.Reply;
@@ -30,24 +31,22 @@ final class ResendBarrier {
 
   private static final int MAX_SHORT_TIMEOUT_COUNT = 5;
 
-  private final Channel channel;
+  private final Connection connection;
   private final ClientState client;
-  private final Runnable onTimeout;
-  private List<Exchange> heldExchanges = List.of();
+
+  private List<RecordExchange> heldExchanges = List.of();
 
   /** The resends that have passed a held exchange. */
-  private List<Exchange> resentExchanges = List.of();
+  private List<RecordExchange> resentExchanges = List.of();
 
   private @Nullable ScheduledFuture<?> timer;
 
   /** The waits that have timed out since no resend was pending. */
   private int timeoutCount;
 
-  /** {@code onTimeout} must call {@link #tryReleaseExchanges}. */
-  ResendBarrier(Channel channel, ClientState client, Runnable onTimeout) {
-    this.channel = channel;
+  ResendBarrier(Connection connection, ClientState client) {
+    this.connection = connection;
     this.client = client;
-    this.onTimeout = onTimeout;
   }
 
   boolean isActive() {
@@ -55,12 +54,12 @@ final class ResendBarrier {
   }
 
   /** Returns whether the next reply of {@code writer} is that of a held exchange. */
-  boolean blocksWriter(ReplyWriter writer) {
+  boolean blocksWriter(PendingReplies writer) {
     return isActive() && writer.isNext(heldExchanges.getFirst());
   }
 
   /** Returns false if the caller must route {@code exchange}, which has a request, at once. */
-  boolean tryHoldExchange(Exchange exchange) {
+  boolean tryHoldExchange(RecordExchange exchange) {
     if (!client.selfRedirects.hasPendingResends()) {
       timeoutCount = 0;
     }
@@ -72,7 +71,11 @@ final class ResendBarrier {
       resentExchanges = new ArrayList<>();
       long timeoutMillis =
           timeoutCount < MAX_SHORT_TIMEOUT_COUNT ? TIMEOUT_MILLIS : LONG_TIMEOUT_MILLIS;
-      timer = channel.eventLoop().schedule(onTimeout, timeoutMillis, TimeUnit.MILLISECONDS);
+      timer =
+          connection
+              .getLoop()
+              .getEventLoop()
+              .schedule(connection::advance, timeoutMillis, TimeUnit.MILLISECONDS);
     }
     (exchange.isResent() ? resentExchanges : heldExchanges).add(exchange);
     return !exchange.isResent();
@@ -84,7 +87,7 @@ final class ResendBarrier {
    *
    * @param canDecodeInput whether a further resend could be decoded
    */
-  boolean tryReleaseExchanges(RequestRouter<Exchange> router, boolean canDecodeInput) {
+  boolean tryReleaseExchanges(RequestRouter<RecordExchange> router, boolean canDecodeInput) {
     if (timer == null) {
       return false;
     }
@@ -96,7 +99,7 @@ final class ResendBarrier {
     boolean hasResends = !resentExchanges.isEmpty();
     client.selfRedirects.clearOverdueResends();
     timeoutCount += awaitsResend ? 1 : 0;
-    for (Exchange exchange : removeExchanges()) {
+    for (RecordExchange exchange : removeExchanges()) {
       exchange.setPrecedesResend(hasResends);
       // The old sequence number finds the refusals of earlier requests, the new one of the resends.
       if (exchange.getRequest().refuseIfBehindRefusal()) {
@@ -117,18 +120,18 @@ final class ResendBarrier {
     removeExchanges().forEach(exchange -> exchange.setReply(RequestRouter.SHUTDOWN_ERROR));
   }
 
-  private List<Exchange> removeExchanges() {
+  private List<RecordExchange> removeExchanges() {
     if (timer != null) {
       timer.cancel(false);
       timer = null;
     }
-    List<Exchange> exchanges = heldExchanges;
+    List<RecordExchange> exchanges = heldExchanges;
     heldExchanges = List.of();
     resentExchanges = List.of();
     return exchanges;
   }
 
-  private static boolean hasFinalReply(Exchange exchange) {
+  private static boolean hasFinalReply(RecordExchange exchange) {
     Reply reply = exchange.findReply();
     return reply != null && !RequestSequence.isRedirection(reply) && !exchange.isRedirectedToSelf();
   }

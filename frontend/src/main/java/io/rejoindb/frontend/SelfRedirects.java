@@ -2,6 +2,7 @@ package io.rejoindb.frontend;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.resp.Reply;
@@ -59,19 +60,19 @@ final class SelfRedirects {
 
   Reply executeAsking() {
     // The count does not include this command yet.
-    resendCommandCount = client.commandCount + 2;
+    resendCommandCount = client.session.getCommandCount() + 2;
     return Reply.OK;
   }
 
   /** Must be called for each exchange when it is decoded. */
-  void recordExchange(Exchange exchange) {
-    if (client.commandCount != resendCommandCount || sentRedirectionCount == 0) {
+  void recordExchange(Exchange decoded) {
+    if (client.session.getCommandCount() != resendCommandCount || sentRedirectionCount == 0) {
       return;
     }
     if (client.transaction.isOpen()) {
       // ASKING precedes MULTI, and applies to EXEC.
       resendCommandCount++;
-    } else if (exchange.hasRequest()
+    } else if (decoded instanceof RecordExchange exchange
         && pendingResends.tryRemove(exchange.getRequest(), getNanos())) {
       sentRedirectionCount--;
       dueResendCount--;
@@ -99,7 +100,7 @@ final class SelfRedirects {
    * behind a refusal, or arrived together with a redirected request, whose resend may depend on its
    * reply.
    */
-  boolean shouldAwaitResends(Exchange exchange) {
+  boolean shouldAwaitResends(RecordExchange exchange) {
     return isBlocked(exchange)
         && !client.sequence.hasOpenRefusal()
         && exchange.getArrivalNanos() != redirectedArrivalNanos;
@@ -109,7 +110,7 @@ final class SelfRedirects {
    * Returns the {@code ASK} for a request that would pass an unread error, or null. With it, this
    * object stops the later requests, and the sequence forgets that error.
    */
-  @Nullable Reply startRedirection(Exchange exchange) {
+  @Nullable Reply startRedirection(RecordExchange exchange) {
     RequestSequence sequence = client.sequence;
     Request request = exchange.getRequest();
     // The rest of a pipeline gets the error of its start, which needs no close.
@@ -131,7 +132,7 @@ final class SelfRedirects {
   }
 
   /** Returns the reply for a request that must not be executed before a resend, or null. */
-  @Nullable Reply continueRedirection(Exchange exchange) {
+  @Nullable Reply continueRedirection(RecordExchange exchange) {
     Request request = exchange.getRequest();
     if (!isBlocked(exchange)) {
       return null;
@@ -155,7 +156,7 @@ final class SelfRedirects {
    * Returns what to encode for {@code exchange}, whose reply is {@code reply}. A resend must not
    * pass a refusal, and ioredis has an unhandled rejection if its {@code ASKING} gets no reply.
    */
-  Reply finishReply(Exchange exchange, Reply reply) {
+  Reply finishReply(RecordExchange exchange, Reply reply) {
     if (!exchange.isRedirectedToSelf()) {
       return reply;
     }
@@ -164,7 +165,7 @@ final class SelfRedirects {
         sequence.hasOpenRefusal() || sequence.refusesAllWrites()
             ? sequence.findRefusal(exchange.getSequenceNumber())
             : null;
-    if (refusal == null && !client.isQuitting && !hasTimedOut) {
+    if (refusal == null && !client.session.isQuitting() && !hasTimedOut) {
       sentRedirectionCount++;
       pendingResends.recordSentRedirection(exchange.getRequest(), getNanos());
       renewDeadline();
@@ -179,13 +180,13 @@ final class SelfRedirects {
         : requireNonNullElse(sequence.findLastRedirection(slot), createMoved(slot));
   }
 
-  private boolean isBlocked(Exchange exchange) {
+  private boolean isBlocked(RecordExchange exchange) {
     return areAllSlotsBlocked
         || (!exchange.isResent() && pendingResends.blocksRequest(exchange.getRequest()));
   }
 
   /** Returns the reply for {@code exchange}, which is not executed, and expects its resend. */
-  Reply redirectRequest(Exchange exchange) {
+  Reply redirectRequest(RecordExchange exchange) {
     if (exchange.getRequest().isWatchedTransaction()) {
       // The library would resend it without its WATCH.
       return Reply.NULL_ARRAY;
@@ -193,7 +194,7 @@ final class SelfRedirects {
     redirectedArrivalNanos = exchange.getArrivalNanos();
     exchange.markRedirectedToSelf();
     pendingResends.addRequest(exchange.getRequest());
-    return Errors.convertToAsk(
+    return Redirections.convertToAsk(
         (Reply.SimpleError) createMoved(exchange.getRequest().getOrderingSlot()));
   }
 
@@ -226,7 +227,7 @@ final class SelfRedirects {
   }
 
   private long getNanos() {
-    return client.context.loops().getCoreLoop().getNanos();
+    return client.context.connections().getNanos();
   }
 
   private Reply createMoved(int slot) {
@@ -235,8 +236,8 @@ final class SelfRedirects {
   }
 
   private boolean isSupportedLibrary() {
-    Matcher version = VERSION.matcher(client.libraryVersion);
-    if (!client.libraryName.startsWith("ioredis") || !version.matches()) {
+    Matcher version = VERSION.matcher(client.session.getLibraryVersion());
+    if (!client.session.getLibraryName().startsWith("ioredis") || !version.matches()) {
       return false;
     }
     int majorVersion = Integer.parseInt(version.group(1));

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.connection.command.Errors;
+import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.records.command.GlobPattern;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
@@ -18,10 +21,6 @@ import java.util.regex.Pattern;
 
 /** {@code INFO}, {@code CONFIG} and the other commands that tools send to learn about a server. */
 final class ServerCommands {
-  static final String SERVER_NAME = "rejoindb";
-
-  /** The Redis version from which clients infer the protocol's features. */
-  static final String COMPATIBLE_VERSION = "7.2.4";
 
   private static final Map<String, String> PARAMETERS =
       Map.of(
@@ -50,9 +49,9 @@ final class ServerCommands {
 
   private ServerCommands() {}
 
-  static List<LocalCommand> createCommands() {
+  static List<LocalCommand<ClientState>> createCommands() {
     return List.of(
-        new LocalCommand("info", -1, LocalCommand.Kind.ORDINARY, new InfoCommand()),
+        new LocalCommand<>("info", -1, LocalCommand.Kind.ORDINARY, new InfoCommand()),
         LocalCommand.create(
             "time", 1, (client, _) -> executeTime(client.context.replica().getTime())),
         LocalCommand.create(
@@ -110,8 +109,8 @@ final class ServerCommands {
   }
 
   private static Reply setSlowLogThreshold(ClientState client, OptionalLong micros) {
-    if (client.role != AccessRole.ADMINISTRATOR) {
-      return Errors.createNoPermission(requireNonNull(client.role), "config|set");
+    if (client.session.findRole() != AccessRole.ADMINISTRATOR) {
+      return Errors.createNoPermission(requireNonNull(client.session.findRole()), "config|set");
     }
     micros.ifPresent(client.context.diagnostics().slowLog::setThresholdMicros);
     return micros.isPresent() ? Reply.OK : Errors.NOT_AN_INTEGER;

@@ -1,11 +1,15 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.connection.command.Errors;
+import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.command.LocalCommand;
+import io.rejoindb.connection.command.LocalCommand.Kind;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.StandbyHint;
-import io.rejoindb.frontend.LocalCommand.Kind;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
@@ -29,13 +33,13 @@ final class SessionCommands {
 
   private SessionCommands() {}
 
-  static List<LocalCommand> createCommands() {
+  static List<LocalCommand<ClientState>> createCommands() {
     return List.of(
         LocalCommand.create(SESSION, -2, Kind.NO_TRANSACTION, SessionCommands::executeSession),
         LocalCommand.create(
             "rj.standby", 1, Kind.NO_TRANSACTION, (client, _) -> executeStandby(client)),
         LocalCommand.create("rj.elapsed", 2, Kind.NO_TRANSACTION, SessionCommands::executeElapsed),
-        new LocalCommand(
+        new LocalCommand<>(
             "rj.watermark", 1, Kind.NO_TRANSACTION, (client, _) -> executeWatermark(client)));
   }
 

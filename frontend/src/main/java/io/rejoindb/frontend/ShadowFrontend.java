@@ -6,7 +6,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
-import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.connection.ClientPort;
+import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
+import io.rejoindb.connection.session.Authenticator;
+import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.transport.NettyTaskLoop;
 import java.util.concurrent.TimeUnit;
@@ -31,48 +36,50 @@ public final class ShadowFrontend {
   private static final long MAX_BUSY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final FrontendContext context;
+  private final ClientPort port;
 
   /** {@code shadowRequests} is the request path of a {@code ShadowService}. */
   public ShadowFrontend(Frontend frontend, RequestService shadowRequests, EventLoop eventLoop) {
     FrontendContext served = frontend.getContext();
+    ConnectionOptions options = served.connections().options();
+    ConnectionContext connections =
+        new ConnectionContext(
+            new ConnectionOptions(
+                options.authenticationTimeout(),
+                options.stallTimeout(),
+                options.maxConnectionCount(),
+                MEMORY_BUDGET_BYTES),
+            Authenticator.NONE,
+            new ConnectionLoops(eventLoop, 0),
+            served.replica()::isMachineSaturated);
     context =
         new FrontendContext(
-            served.options(),
+            served.holdTimeout(),
+            connections,
             served.clusterId(),
-            Authenticator.NONE,
             served.topology(),
             served.replica(),
             shadowRequests,
             served.topologyReplies(),
-            new MemoryBudget(MEMORY_BUDGET_BYTES),
-            new RequestCountLimit(),
-            new Diagnostics(),
-            new ConnectionLoops(eventLoop, 0),
+            new Diagnostics(served.replica()::getTime),
             // These two are never connected, so a mirrored request cannot leave the process.
             new RequestMirror(),
             new HandoverState(new NettyTaskLoop(eventLoop)));
+    port =
+        new ClientPort(
+            connections,
+            channel -> channel.pipeline().addLast(new ReplySink(connections::getNanos)),
+            connection -> new ReplicaBackend(context, connection));
   }
 
   /** Takes over an authenticated peer connection. It must be called on that connection's loop. */
   public void acceptChannel(Channel channel) {
     channel.config().setAutoRead(false);
-    channel.pipeline().addLast(new EarlyInput());
-    ConnectionLoop loop = context.loops().getCoreLoop();
-    Runnable serveChannel =
-        () -> {
-          channel
-              .pipeline()
-              .addLast(
-                  new ReplySink(loop::getNanos), new ClientConnection(context, loop, channel, 0));
-          if (channel.isOpen()) {
-            channel.pipeline().remove(EarlyInput.class);
-          }
-        };
-    channel.eventLoop().execute(() -> loop.adoptChannel(channel, serveChannel));
+    port.addChannel(channel);
   }
 
-  public FrontendMetrics getMetrics() {
-    return context.loops().sumMetrics();
+  public ConnectionMetrics getMetrics() {
+    return context.connections().loops().sumMetrics();
   }
 
   static final class ReplySink extends ChannelOutboundHandlerAdapter {

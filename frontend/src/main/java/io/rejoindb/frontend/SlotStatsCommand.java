@@ -2,6 +2,9 @@ package io.rejoindb.frontend;
 
 import io.rejoindb.admin.protocol.SlotUsageReport.SlotUsage;
 import io.rejoindb.config.SlotMap;
+import io.rejoindb.connection.command.Errors;
+import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -84,9 +87,10 @@ final class SlotStatsCommand {
       ClientState client, IntStream slots, Comparator<SlotUsage> order, long limit) {
     return client
         .context
-        .diagnostics()
+        .connections()
+        .sessions()
         .startReport(
-            client,
+            client.session,
             client.context.replica().fetchSlotSizes(),
             sizes ->
                 Reply.array(

@@ -2,9 +2,11 @@ package io.rejoindb.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,9 +21,14 @@ final class SlowLog {
   private static final int MAX_ARGUMENT_COUNT = 32;
   private static final int MAX_ARGUMENT_BYTES = 128;
 
+  private final InstantSource clock;
   private final Deque<Reply> entries = new ArrayDeque<>();
   private long nextId;
   private volatile long thresholdMicros = 10_000;
+
+  SlowLog(InstantSource clock) {
+    this.clock = clock;
+  }
 
   long getThresholdMicros() {
     return thresholdMicros;
@@ -37,9 +44,9 @@ final class SlowLog {
     return micros >= 0 && latencyNanos / 1_000 >= micros;
   }
 
-  void addEntry(ClientState client, Request request, long latencyNanos) {
+  void addEntry(ClientSession session, Request request, long latencyNanos) {
     Reply arguments = abbreviateArguments(request.listArguments());
-    Reply time = Reply.integer(client.context.replica().getTime().getEpochSecond());
+    Reply time = Reply.integer(clock.instant().getEpochSecond());
     synchronized (this) {
       entries.addFirst(
           Reply.array(
@@ -47,8 +54,8 @@ final class SlowLog {
               time,
               Reply.integer(latencyNanos / 1_000),
               arguments,
-              Reply.bulk(client.remoteAddress),
-              Reply.bulk(client.name)));
+              Reply.bulk(session.getRemoteAddress()),
+              Reply.bulk(session.getName())));
       if (entries.size() > MAX_ENTRY_COUNT) {
         entries.removeLast();
       }

@@ -1,6 +1,8 @@
 package io.rejoindb.frontend;
 
 import io.rejoindb.config.SlotRange;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.records.request.Request;
@@ -13,7 +15,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leader of this replica's group in the topology, for the connections of one loop. */
-record TopologyLocator(FrontendContext context, FrontendMetrics metrics) implements LeaderLocator {
+record TopologyLocator(FrontendContext context, ConnectionMetrics metrics)
+    implements LeaderLocator {
   @Override
   public @Nullable IntFunction<Reply> findRedirection() {
     Topology topology = context.topology();
@@ -30,7 +33,8 @@ record TopologyLocator(FrontendContext context, FrontendMetrics metrics) impleme
 
   static IntFunction<Reply> createRedirection(Topology topology, Address address) {
     return slot ->
-        Errors.createMoved(slot == Request.NO_SLOT ? getFirstOwnSlot(topology) : slot, address);
+        Redirections.createMoved(
+            slot == Request.NO_SLOT ? getFirstOwnSlot(topology) : slot, address);
   }
 
   private static int getFirstOwnSlot(Topology topology) {
@@ -40,7 +44,7 @@ record TopologyLocator(FrontendContext context, FrontendMetrics metrics) impleme
 
   @Override
   public Duration getHoldTimeout() {
-    return context.options().holdTimeout();
+    return context.holdTimeout();
   }
 
   @Override
@@ -56,6 +60,6 @@ record TopologyLocator(FrontendContext context, FrontendMetrics metrics) impleme
 
   @Override
   public void onHoldStarted() {
-    metrics.addCount(FrontendCounter.HOLDS, 1);
+    metrics.addCount(ConnectionCounter.HOLDS, 1);
   }
 }

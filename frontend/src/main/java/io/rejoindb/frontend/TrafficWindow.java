@@ -1,6 +1,8 @@
 package io.rejoindb.frontend;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Future;
@@ -18,10 +20,10 @@ final class TrafficWindow {
   private static final long ADVANCE_INTERVAL_SECONDS = 5;
   private static final int SNAPSHOT_COUNT = 3;
 
-  private record Snapshot(long nanos, FrontendMetrics totals) {
+  private record Snapshot(long nanos, ConnectionMetrics totals) {
     long getErrorCount() {
-      return totals.getCount(FrontendCounter.REPLIES_NOT_APPLIED)
-          + totals.getCount(FrontendCounter.REPLIES_UNKNOWN_OUTCOME);
+      return totals.getCount(ConnectionCounter.REPLIES_NOT_APPLIED)
+          + totals.getCount(ConnectionCounter.REPLIES_UNKNOWN_OUTCOME);
     }
   }
 
@@ -32,7 +34,7 @@ final class TrafficWindow {
   private final LongSupplier nanoClock;
 
   /** {@code totalsSupplier} must return a copy. */
-  TrafficWindow(LongSupplier nanoClock, Supplier<FrontendMetrics> totalsSupplier) {
+  TrafficWindow(LongSupplier nanoClock, Supplier<ConnectionMetrics> totalsSupplier) {
     this.nanoClock = nanoClock;
     snapshotSupplier = () -> new Snapshot(nanoClock.getAsLong(), totalsSupplier.get());
     oldestSnapshot = snapshotSupplier.get();

@@ -2,6 +2,7 @@ package io.rejoindb.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;

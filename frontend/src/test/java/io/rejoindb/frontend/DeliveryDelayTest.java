@@ -3,6 +3,7 @@ package io.rejoindb.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.connection.RespSocket;
 import java.io.EOFException;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package io.rejoindb.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.connection.RespSocket;
 import io.rejoindb.records.row.RecordLimits;
 import java.io.IOException;
 import java.util.stream.IntStream;

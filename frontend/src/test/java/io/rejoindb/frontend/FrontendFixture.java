@@ -6,6 +6,11 @@ import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
+import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.session.Authenticator;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberName;
@@ -34,7 +39,9 @@ import javax.net.SocketFactory;
 final class FrontendFixture implements AutoCloseable {
   static final FrontendOptions LONG_TIMEOUTS =
       new FrontendOptions(
-          Duration.ofMinutes(1), Duration.ofMinutes(1), Duration.ofMinutes(1), 10_000, 64 << 20, 2);
+          Duration.ofMinutes(1),
+          new ConnectionOptions(Duration.ofMinutes(1), Duration.ofMinutes(1), 10_000, 64 << 20),
+          2);
 
   final ClusterConfig config;
   final FakeReplica replica;
@@ -118,7 +125,7 @@ final class FrontendFixture implements AutoCloseable {
     }
   }
 
-  long getCount(FrontendCounter counter) {
+  long getCount(ConnectionCounter counter) {
     return frontend.getMetrics().getCount(counter);
   }
 

@@ -1,5 +1,7 @@
 package io.rejoindb.frontend;
 
+import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +33,9 @@ abstract class FrontendTestBase {
 
   void startLeaderWithBudget(long budgetBytes) throws IOException {
     Duration minute = Duration.ofMinutes(1);
-    startServer(new FrontendOptions(minute, minute, minute, 1_000, budgetBytes, 1), false);
+    startServer(
+        new FrontendOptions(minute, new ConnectionOptions(minute, minute, 1_000, budgetBytes), 1),
+        false);
     server.replica.startServing();
   }
 

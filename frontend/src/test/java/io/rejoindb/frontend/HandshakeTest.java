@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.resp.Reply;
 import java.io.EOFException;
 import java.io.IOException;
@@ -79,7 +81,7 @@ class HandshakeTest extends FrontendTestBase {
     assertThat(client.call("AUTH administrator " + getPassword(AccessRole.READ_ONLY)))
         .startsWith("-WRONGPASS");
     assertThat(client.call("AUTH " + "x".repeat(20_000))).contains("exceeds the limit");
-    assertThat(server.getCount(FrontendCounter.AUTHENTICATION_FAILURES)).isEqualTo(2);
+    assertThat(server.getCount(ConnectionCounter.AUTHENTICATION_FAILURES)).isEqualTo(2);
   }
 
   @Test
@@ -151,7 +153,7 @@ class HandshakeTest extends FrontendTestBase {
 
     // Without a leader the transaction is held, so RESET runs before it.
     client.send("MULTI", "GET b", "SLOWLOG GET", "EXEC", "RESET");
-    await().until(() -> server.getCount(FrontendCounter.HOLDS) > 0);
+    await().until(() -> server.getCount(ConnectionCounter.HOLDS) > 0);
     server.replica.startServing();
 
     assertThat(client.receive(5).get(3)).startsWith("[nil, -NOPERM");
@@ -160,7 +162,10 @@ class HandshakeTest extends FrontendTestBase {
   @Test
   void closesConnectionThatDoesNotAuthenticateInTime() throws IOException {
     Duration minute = Duration.ofMinutes(1);
-    startServer(new FrontendOptions(minute, Duration.ofMillis(50), minute, 10, 1 << 20, 1), true);
+    startServer(
+        new FrontendOptions(
+            minute, new ConnectionOptions(Duration.ofMillis(50), minute, 10, 1 << 20), 1),
+        true);
 
     assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.connection.RespSocket;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.EOFException;
 import java.io.IOException;
@@ -56,7 +58,10 @@ class PipelineRefusalTest extends FrontendTestBase {
   @Test
   void refusalCoversAWriteThatWasPartlyReceived() throws IOException {
     Duration minute = Duration.ofMinutes(1);
-    startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
+    startServer(
+        new FrontendOptions(
+            Duration.ofMillis(50), new ConnectionOptions(minute, minute, 10, 1 << 20), 1),
+        false);
     client.sendRaw("SET b 1\r\nSET {b}done");
     assertThat(client.receive()).startsWith("-NOTAPPLIED no leader");
 
@@ -563,7 +568,10 @@ class PipelineRefusalTest extends FrontendTestBase {
   private void refuseWritesAndBecomeLeader(List<String> handshake, String... writes)
       throws IOException {
     Duration minute = Duration.ofMinutes(1);
-    startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
+    startServer(
+        new FrontendOptions(
+            Duration.ofMillis(50), new ConnectionOptions(minute, minute, 10, 1 << 20), 1),
+        false);
     client.callAll(handshake.toArray(String[]::new));
     assertThat(listCodes(client.callAll(writes))).containsOnly("-NOTAPPLIED");
     server.replica.startServing();

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.connection.loop.ManagedConnection;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.session.ConnectionOptions;
+import io.rejoindb.connection.session.RequestCountLimit;
 import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.resp.Reply;
 import java.io.EOFException;
@@ -94,14 +100,16 @@ class ResourceLimitsTest extends FrontendTestBase {
     await().until(() -> getReservedBytes(client) > 1 << 20);
 
     assertThat(client.callAll(LARGE_SET, "INCR c")).containsExactly("OK", "1");
-    assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+    assertThat(server.getCount(ConnectionCounter.CONNECTIONS_EVICTED)).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesAPausedRequestForWhoseMemoryAnotherWaits(boolean isInTransaction) throws IOException {
-    Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
-    startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 1), false);
+    Duration stallTimeout = ConnectionOptions.createDefault().stallTimeout();
+    startServer(
+        new FrontendOptions(MINUTE, new ConnectionOptions(MINUTE, stallTimeout, 10, 1 << 20), 1),
+        false);
     server.replica.startServing();
     RespSocket paused = server.connect();
     if (isInTransaction) {
@@ -112,7 +120,7 @@ class ResourceLimitsTest extends FrontendTestBase {
 
     assertThat(client.call("SET c " + "x".repeat(4 << 20))).isEqualTo("OK");
 
-    assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isZero();
+    assertThat(server.getCount(ConnectionCounter.CONNECTIONS_EVICTED)).isZero();
     assertThat(paused.receive()).startsWith("-NOTAPPLIED overload:");
     paused.sendRaw("x".repeat(4_000_000 - "stalled".length()) + "\r\n");
     if (isInTransaction) {
@@ -124,8 +132,10 @@ class ResourceLimitsTest extends FrontendTestBase {
   /** Without worker loops, the order of the core loop's timers decides the result. */
   @Test
   void refusesAPausedRequestWithinTwoSecondsOfAnotherOnesWait() throws IOException {
-    Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
-    startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 0), false);
+    Duration stallTimeout = ConnectionOptions.createDefault().stallTimeout();
+    startServer(
+        new FrontendOptions(MINUTE, new ConnectionOptions(MINUTE, stallTimeout, 10, 1 << 20), 0),
+        false);
     server.replica.startServing();
     RespSocket paused = server.connect();
     paused.sendRaw(INCOMPLETE_SET);
@@ -134,7 +144,9 @@ class ResourceLimitsTest extends FrontendTestBase {
     Thread.startVirtualThread(reply);
     await()
         .atMost(MINUTE)
-        .until(() -> server.frontend.getContext().memoryBudget().hasWaiters() || reply.isDone());
+        .until(() ->
+            server.frontend.getContext().connections().memoryBudget().hasWaiters()
+                || reply.isDone());
 
     server.waitOnCoreLoop(2);
 
@@ -158,8 +170,10 @@ class ResourceLimitsTest extends FrontendTestBase {
       value = "A request that keeps arriving holds its memory for 10 s by default",
       withExceptions = AssertionError.class)
   void servesALargeRequestBesideASlowRequestWithTheDefaultStallTimeout() throws Exception {
-    Duration stallTimeout = FrontendOptions.createDefault().stallTimeout();
-    startServer(new FrontendOptions(MINUTE, MINUTE, stallTimeout, 10, 1 << 20, 1), false);
+    Duration stallTimeout = ConnectionOptions.createDefault().stallTimeout();
+    startServer(
+        new FrontendOptions(MINUTE, new ConnectionOptions(MINUTE, stallTimeout, 10, 1 << 20), 1),
+        false);
     server.replica.startServing();
 
     assertLargeRequestIsServedBesideSlowRequest();
@@ -241,7 +255,10 @@ class ResourceLimitsTest extends FrontendTestBase {
 
   @Test
   void endsATransactionWhoseExecLacksMemory() throws IOException {
-    startServer(new FrontendOptions(MINUTE, MINUTE, Duration.ofMillis(100), 100, 0, 0), false);
+    startServer(
+        new FrontendOptions(
+            MINUTE, new ConnectionOptions(MINUTE, Duration.ofMillis(100), 100, 0), 0),
+        false);
     server.replica.startServing();
     server.replica.stopCommitting();
     // This write holds the overdraft for as long as it is uncommitted.
@@ -268,7 +285,10 @@ class ResourceLimitsTest extends FrontendTestBase {
 
   @Test
   void evictsOnlyTheStalledConnectionThatExhaustsMemory() throws IOException {
-    startServer(new FrontendOptions(MINUTE, MINUTE, Duration.ofMillis(100), 10, 1 << 20, 1), false);
+    startServer(
+        new FrontendOptions(
+            MINUTE, new ConnectionOptions(MINUTE, Duration.ofMillis(100), 10, 1 << 20), 1),
+        false);
     server.replica.startServing();
     client.call("SET b 0");
     RespSocket stalled = server.connect();
@@ -278,34 +298,37 @@ class ResourceLimitsTest extends FrontendTestBase {
     assertThatThrownBy(stalled::receive).isInstanceOf(EOFException.class);
     await().until(() -> getReservedBytes(client) == 0);
     assertThat(client.call(LARGE_SET)).isEqualTo("OK");
-    assertThat(server.getCount(FrontendCounter.CONNECTIONS_EVICTED)).isOne();
+    assertThat(server.getCount(ConnectionCounter.CONNECTIONS_EVICTED)).isOne();
   }
 
   @Test
   void limitsTheDecodedRequestsOfAllConnectionsAndLosesNone() throws IOException {
-    startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 100, 64 << 20, 0), false);
+    startServer(
+        new FrontendOptions(MINUTE, new ConnectionOptions(MINUTE, MINUTE, 100, 64 << 20), 0),
+        false);
     String[] pipeline = Collections.nCopies(2_048, "GET b").toArray(String[]::new);
     for (int index = 0; index < RequestCountLimit.MAX_REQUEST_COUNT / pipeline.length; index++) {
       server.connect().send(pipeline);
     }
     await()
-        .until(
-            () -> server.getCount(FrontendCounter.COMMANDS) == RequestCountLimit.MAX_REQUEST_COUNT);
+        .until(() ->
+            server.getCount(ConnectionCounter.COMMANDS) == RequestCountLimit.MAX_REQUEST_COUNT);
     int expectedCount =
         RequestCountLimit.MAX_REQUEST_COUNT + RequestCountLimit.ALLOWANCE_REQUEST_COUNT;
 
     client.send(pipeline);
-    await().until(() -> server.getCount(FrontendCounter.COMMANDS) >= expectedCount);
+    await().until(() -> server.getCount(ConnectionCounter.COMMANDS) >= expectedCount);
 
     assertThat(server.connect().call("PING")).isEqualTo("PONG");
-    assertThat(server.getCount(FrontendCounter.COMMANDS)).isEqualTo(expectedCount + 1);
+    assertThat(server.getCount(ConnectionCounter.COMMANDS)).isEqualTo(expectedCount + 1);
     server.replica.startServing();
     assertThat(client.receive(pipeline.length)).containsOnly("nil");
   }
 
   @Test
   void refusesConnectionsBeyondTheLimit() throws IOException {
-    startServer(new FrontendOptions(MINUTE, MINUTE, MINUTE, 1, 1 << 20, 1), false);
+    startServer(
+        new FrontendOptions(MINUTE, new ConnectionOptions(MINUTE, MINUTE, 1, 1 << 20), 1), false);
 
     assertThat(server.connect().receive()).isEqualTo("-ERR max number of clients reached");
     assertThat(client.call("PING")).isEqualTo("PONG");
@@ -331,14 +354,14 @@ class ResourceLimitsTest extends FrontendTestBase {
   @Test
   void idleConnectionsReturnToTheCoreLoopWhenHeavyLoadEnds() throws Exception {
     startLeader();
-    ConnectionLoops loops = server.frontend.getContext().loops();
+    ConnectionLoops loops = server.frontend.getContext().connections().loops();
     while (loops.chooseLoop(1).equals(loops.getCoreLoop())) {
       client.send(Collections.nCopies(2_000, "PING").toArray(String[]::new));
       client.receive(2_000);
     }
     assertThat(server.connect().call("PING")).isEqualTo("PONG");
 
-    Set<ClientConnection> returned = ConcurrentHashMap.newKeySet();
+    Set<ManagedConnection> returned = ConcurrentHashMap.newKeySet();
     for (int attempt = 0; attempt < 300 && returned.size() < 2; attempt++) {
       Thread.sleep(100);
       loops.getCoreLoop().executeForEach(returned::add);
@@ -408,7 +431,7 @@ class ResourceLimitsTest extends FrontendTestBase {
       }
     }
 
-    await().until(() -> server.getCount(FrontendCounter.CONNECTIONS_ACCEPTED) == 201);
+    await().until(() -> server.getCount(ConnectionCounter.CONNECTIONS_ACCEPTED) == 201);
     await().until(() -> server.frontend.getConnectionCount() == 1 && getReservedBytes(client) == 0);
   }
 
@@ -431,7 +454,7 @@ class ResourceLimitsTest extends FrontendTestBase {
       sockets.add(server.connect());
       sockets.getLast().send("INCR b");
     }
-    await().until(() -> server.getCount(FrontendCounter.HOLDS) == sockets.size());
+    await().until(() -> server.getCount(ConnectionCounter.HOLDS) == sockets.size());
 
     server.replica.startServing();
 

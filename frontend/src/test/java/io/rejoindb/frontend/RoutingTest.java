@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.port.ProposalCallback;
 import java.io.EOFException;
 import java.io.IOException;
@@ -81,7 +84,10 @@ class RoutingTest extends FrontendTestBase {
   @Test
   void refusesAfterHoldTimeoutRatherThanRedirectToItself() throws IOException {
     Duration minute = Duration.ofMinutes(1);
-    startServer(new FrontendOptions(Duration.ofMillis(50), minute, minute, 10, 1 << 20, 1), false);
+    startServer(
+        new FrontendOptions(
+            Duration.ofMillis(50), new ConnectionOptions(minute, minute, 10, 1 << 20), 1),
+        false);
     server.setLeader("orders-0-0");
 
     assertThat(client.call("SET b 1"))
@@ -261,7 +267,9 @@ class RoutingTest extends FrontendTestBase {
 
   private void startLeaderWithStallTimeout(Duration stallTimeout) throws IOException {
     Duration minute = Duration.ofMinutes(1);
-    startServer(new FrontendOptions(minute, minute, stallTimeout, 10, 64 << 20, 1), false);
+    startServer(
+        new FrontendOptions(minute, new ConnectionOptions(minute, stallTimeout, 10, 64 << 20), 1),
+        false);
     server.replica.startServing();
   }
 
@@ -313,6 +321,6 @@ class RoutingTest extends FrontendTestBase {
   }
 
   private void waitUntilHolding() {
-    await().until(() -> server.getCount(FrontendCounter.HOLDS) > 0);
+    await().until(() -> server.getCount(ConnectionCounter.HOLDS) > 0);
   }
 }

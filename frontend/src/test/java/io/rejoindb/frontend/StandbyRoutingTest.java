@@ -3,6 +3,8 @@ package io.rejoindb.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -31,7 +33,7 @@ class StandbyRoutingTest extends FrontendTestBase {
         .containsExactly("nil", "-MOVED 3300 127.0.0.1:7777");
     RespSocket stockClient = server.connect();
     stockClient.send("SET {b} 1");
-    await().until(() -> server.getCount(FrontendCounter.HOLDS) == 1);
+    await().until(() -> server.getCount(ConnectionCounter.HOLDS) == 1);
     server.replica.startServing();
     assertThat(stockClient.receive()).isEqualTo("OK");
   }
@@ -66,11 +68,11 @@ class StandbyRoutingTest extends FrontendTestBase {
     server.replica.standby = new StandbyHint(NAME, ADDRESS, true);
     server.setLeader("orders-0-2");
     assertThat(client.call("GET {b}")).startsWith("-MOVED");
-    assertThat(server.getCount(FrontendCounter.HOLDS)).isZero();
+    assertThat(server.getCount(ConnectionCounter.HOLDS)).isZero();
 
     client.call("RJ.STANDBY");
 
     assertThat(client.call("GET {b}")).startsWith("-MOVED");
-    assertThat(server.getCount(FrontendCounter.HOLDS)).isOne();
+    assertThat(server.getCount(ConnectionCounter.HOLDS)).isOne();
   }
 }

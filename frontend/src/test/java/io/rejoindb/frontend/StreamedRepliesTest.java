@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.rejoindb.connection.RespSocket;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.resp.Reply;
 import java.io.EOFException;

@@ -3,19 +3,22 @@ package io.rejoindb.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
+import io.rejoindb.connection.metrics.LatencyHistogram;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class TrafficWindowTest {
-  private final FrontendMetrics metrics = new FrontendMetrics();
+  private final ConnectionMetrics metrics = new ConnectionMetrics();
   private long nowNanos;
 
   @Test
   void dropsRequestsAfterThreeIntervals() {
     TrafficWindow window = new TrafficWindow(() -> nowNanos, this::copyMetrics);
     metrics.getWriteLatency().recordLatency(1_000_000);
-    metrics.addCount(FrontendCounter.REPLIES_NOT_APPLIED, 2);
+    metrics.addCount(ConnectionCounter.REPLIES_NOT_APPLIED, 2);
     advanceWindow(window);
     metrics.getReadLatency().recordLatency(1_000);
     advanceWindow(window);
@@ -56,8 +59,8 @@ class TrafficWindowTest {
     window.advanceWindow();
   }
 
-  private FrontendMetrics copyMetrics() {
-    FrontendMetrics copy = new FrontendMetrics();
+  private ConnectionMetrics copyMetrics() {
+    ConnectionMetrics copy = new ConnectionMetrics();
     copy.addAll(metrics);
     return copy;
   }

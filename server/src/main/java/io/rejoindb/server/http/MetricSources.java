@@ -2,7 +2,7 @@ package io.rejoindb.server.http;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
-import io.rejoindb.frontend.FrontendMetrics;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import io.rejoindb.server.volume.TransferProgress;
@@ -15,7 +15,7 @@ import java.util.Optional;
 public interface MetricSources {
   Optional<StorageMetrics> findStorageMetrics();
 
-  default Optional<FrontendMetrics> findFrontendMetrics() {
+  default Optional<ConnectionMetrics> findConnectionMetrics() {
     return Optional.empty();
   }
 

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
@@ -13,8 +15,6 @@ import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.MemberHealth;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
-import io.rejoindb.frontend.FrontendCounter;
-import io.rejoindb.frontend.FrontendMetrics;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.topology.GossipTraffic;
@@ -69,7 +69,7 @@ final class Metrics {
           .ifPresent(health -> metrics.addHealth(coreLabels, health));
     }
     sources.findStorageMetrics().ifPresent(storage -> metrics.addStorage(labels, storage));
-    sources.findFrontendMetrics().ifPresent(frontend -> metrics.addFrontend(labels, frontend));
+    sources.findConnectionMetrics().ifPresent(frontend -> metrics.addFrontend(labels, frontend));
     sources.findTransferProgress().ifPresent(transfer -> metrics.addTransfer(labels, transfer));
     sources.findGossipTraffic().ifPresent(traffic -> metrics.addGossip(labels, traffic));
     for (Purpose purpose : Purpose.values()) {
@@ -194,8 +194,8 @@ final class Metrics {
         storage.getSlowSyncCount());
   }
 
-  private void addFrontend(Labels labels, FrontendMetrics frontend) {
-    for (FrontendCounter counter : FrontendCounter.values()) {
+  private void addFrontend(Labels labels, ConnectionMetrics frontend) {
+    for (ConnectionCounter counter : ConnectionCounter.values()) {
       samples.addCounter(
           "client_" + counter.name().toLowerCase(Locale.ROOT),
           counter.getDescription(),

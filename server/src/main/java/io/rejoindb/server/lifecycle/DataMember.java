@@ -9,6 +9,8 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
+import io.rejoindb.connection.session.Authenticator;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
@@ -23,9 +25,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaStatus;
-import io.rejoindb.frontend.Authenticator;
 import io.rejoindb.frontend.Frontend;
-import io.rejoindb.frontend.FrontendMetrics;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
@@ -247,7 +247,7 @@ final class DataMember implements Member {
   }
 
   @Override
-  public Optional<FrontendMetrics> findFrontendMetrics() {
+  public Optional<ConnectionMetrics> findConnectionMetrics() {
     return Optional.of(frontend.getMetrics());
   }
 

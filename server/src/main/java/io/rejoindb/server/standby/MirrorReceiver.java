@@ -2,8 +2,8 @@ package io.rejoindb.server.standby;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.frontend.Frontend;
-import io.rejoindb.frontend.FrontendCounter;
 import io.rejoindb.frontend.ShadowFrontend;
 import io.rejoindb.records.execution.ShadowService;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +70,7 @@ public final class MirrorReceiver {
       return;
     }
     service.renewSession();
-    if (shadow.getMetrics().getCount(FrontendCounter.COMMANDS) >= WARM_COMMAND_COUNT) {
+    if (shadow.getMetrics().getCount(ConnectionCounter.COMMANDS) >= WARM_COMMAND_COUNT) {
       onWarm.run();
     }
     eventLoop.schedule(this::renewSession, RENEWAL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.client;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.frontend.FrontendOptions;
 import io.rejoindb.records.execution.ServingOptions;
@@ -93,10 +94,11 @@ public record WorkloadPlan(
     FrontendOptions frontend =
         new FrontendOptions(
             Duration.ofMillis(random.drawElement(List.of(50, 1_500, 1_500))),
-            Duration.ofSeconds(10),
-            Duration.ofMillis(isMemoryScarce && random.drawChance(0.3) ? 300 : 10_000),
-            Integer.MAX_VALUE,
-            isMemoryScarce ? random.nextLong(8L * valueSize.maxBytes) : 512 << 20,
+            new ConnectionOptions(
+                Duration.ofSeconds(10),
+                Duration.ofMillis(isMemoryScarce && random.drawChance(0.3) ? 300 : 10_000),
+                Integer.MAX_VALUE,
+                isMemoryScarce ? random.nextLong(8L * valueSize.maxBytes) : 512 << 20),
             random.nextInt(3));
     TokenPolicy tokenPolicy =
         random.drawChance(0.25)

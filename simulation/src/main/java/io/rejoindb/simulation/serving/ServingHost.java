@@ -4,6 +4,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
@@ -16,7 +17,6 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.frontend.Frontend;
-import io.rejoindb.frontend.FrontendCounter;
 import io.rejoindb.frontend.LocalReplica;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.execution.ServingOptions;
@@ -198,10 +198,10 @@ public final class ServingHost implements LocalReplica {
 
   /** Fails the run unless the frontend has had a reason to close a connection. */
   public void checkClosedConnection() {
-    if (frontend.getMetrics().getCount(FrontendCounter.CONNECTIONS_EVICTED) > 0) {
+    if (frontend.getMetrics().getCount(ConnectionCounter.CONNECTIONS_EVICTED) > 0) {
       environment.counters().increment(ServingPath.CONNECTION_EVICTED);
     } else if (!isDraining
-        && frontend.getMetrics().getCount(FrontendCounter.CONNECTIONS_ABORTED) == 0
+        && frontend.getMetrics().getCount(ConnectionCounter.CONNECTIONS_ABORTED) == 0
         && stores.stream().noneMatch(MemoryRowStore::isClosed)) {
       throw new Violation(
           "EveryRequestIsAnswered", process + " closes a connection without a reason");
@@ -262,9 +262,9 @@ public final class ServingHost implements LocalReplica {
   /** Counts which of the frontend's paths this process has reached. */
   public void recordTotals() {
     Stream.of(
-            FrontendCounter.REQUESTS_MIRRORED,
-            FrontendCounter.REQUESTS_FORWARDED,
-            FrontendCounter.CONNECTIONS_ABORTED)
+            ConnectionCounter.REQUESTS_MIRRORED,
+            ConnectionCounter.REQUESTS_FORWARDED,
+            ConnectionCounter.CONNECTIONS_ABORTED)
         .filter(counter -> frontend.getMetrics().getCount(counter) > 0)
         .forEach(environment.counters()::increment);
   }

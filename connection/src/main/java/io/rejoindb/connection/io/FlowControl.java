@@ -1,0 +1,50 @@
+package io.rejoindb.connection.io;
+
+import io.netty.channel.Channel;
+import io.rejoindb.connection.session.ClientSession;
+import io.rejoindb.connection.session.RequestCountLimit;
+
+/** Bounds the number of requests that one connection has in progress. */
+public final class FlowControl {
+  private static final int MAX_QUEUED_COUNT = 4_096;
+
+  private final Channel channel;
+  private final ClientSession session;
+  private final RequestReader reader;
+  private final ReplyWriter writer;
+  private final RequestCountLimit countLimit;
+  private int reservedCount;
+
+  public FlowControl(
+      Channel channel,
+      ClientSession session,
+      RequestCountLimit countLimit,
+      RequestReader reader,
+      ReplyWriter writer) {
+    this.channel = channel;
+    this.session = session;
+    this.reader = reader;
+    this.writer = writer;
+    this.countLimit = countLimit;
+  }
+
+  /** Returns whether another request may be decoded; before authentication, one at a time. */
+  public boolean hasQueueCapacity() {
+    int queuedCount = writer.getQueuedCount();
+    return !session.isAuthenticated()
+        ? writer.isIdle()
+        : queuedCount < MAX_QUEUED_COUNT && countLimit.hasCapacity(queuedCount);
+  }
+
+  /** Updates the reservation, and reads from the socket only while no received bytes wait. */
+  public void applyLimits() {
+    reservedCount = countLimit.updateReservation(reservedCount, writer.getQueuedCount());
+    if (channel.config().isAutoRead() == reader.hasInput()) {
+      channel.config().setAutoRead(!reader.hasInput());
+    }
+  }
+
+  public void releaseReservation() {
+    reservedCount = countLimit.updateReservation(reservedCount, 0);
+  }
+}

@@ -1,0 +1,73 @@
+package io.rejoindb.connection.io;
+
+import io.rejoindb.connection.session.PushMessage;
+import io.rejoindb.platform.memory.MemoryAccount;
+import io.rejoindb.platform.memory.Reservation;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The push messages of one connection that are not encoded yet. Thread-safe. */
+public final class PushQueue {
+  private final Reservation reservation;
+  private final ArrayDeque<PushMessage> messages = new ArrayDeque<>(0);
+  private volatile boolean isEmpty = true;
+  private volatile boolean hasOverflowed;
+  private boolean isClosed;
+
+  /** The result of {@link #addMessage}. */
+  public enum Result {
+    /** The connection must run a pass: the message is the first, or the queue has overflowed. */
+    NEEDS_PASS,
+    /** An earlier message has already requested the pass. */
+    QUEUED,
+    REFUSED
+  }
+
+  public PushQueue(MemoryAccount account) {
+    reservation = account.createReservation();
+  }
+
+  public synchronized Result addMessage(PushMessage message) {
+    if (isClosed) {
+      return Result.REFUSED;
+    }
+    if (!reservation.tryResize(reservation.getBytes() + message.getSizeBytes())) {
+      hasOverflowed = true;
+      close();
+      return Result.NEEDS_PASS;
+    }
+    messages.add(message);
+    isEmpty = false;
+    return messages.size() == 1 ? Result.NEEDS_PASS : Result.QUEUED;
+  }
+
+  /** Returns whether a message was lost for lack of memory. */
+  public boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
+  /** Drops the messages, and refuses later ones. */
+  public synchronized void close() {
+    isClosed = true;
+    isEmpty = true;
+    messages.clear();
+    reservation.release();
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /** Returns the oldest message, which stays reserved until {@link #removeFirst}. */
+  synchronized @Nullable PushMessage findFirst() {
+    return messages.peek();
+  }
+
+  synchronized void removeFirst() {
+    PushMessage message = messages.poll();
+    if (message != null) {
+      reservation.forceResize(reservation.getBytes() - message.getSizeBytes());
+      isEmpty = messages.isEmpty();
+    }
+  }
+}

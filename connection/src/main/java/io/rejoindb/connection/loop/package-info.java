@@ -1,0 +1,2 @@
+/** Assigns connections to event loops. */
+package io.rejoindb.connection.loop;

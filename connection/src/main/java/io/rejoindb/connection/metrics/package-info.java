@@ -1,0 +1,2 @@
+/** Counts the events and latencies of connections. */
+package io.rejoindb.connection.metrics;

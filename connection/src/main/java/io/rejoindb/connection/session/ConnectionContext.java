@@ -1,0 +1,39 @@
+package io.rejoindb.connection.session;
+
+import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.platform.memory.MemoryBudget;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What all connections of a port share. Every part is thread-safe.
+ *
+ * @param isMachineSaturated says whether the process mostly waits for a CPU
+ */
+public record ConnectionContext(
+    ConnectionOptions options,
+    Authenticator authenticator,
+    ConnectionLoops loops,
+    BooleanSupplier isMachineSaturated,
+    MemoryBudget memoryBudget,
+    RequestCountLimit requestCountLimit,
+    SessionRegistry sessions) {
+  public ConnectionContext(
+      ConnectionOptions options,
+      Authenticator authenticator,
+      ConnectionLoops loops,
+      BooleanSupplier isMachineSaturated) {
+    this(
+        options,
+        authenticator,
+        loops,
+        isMachineSaturated,
+        new MemoryBudget(options.memoryBudgetBytes()),
+        new RequestCountLimit(),
+        new SessionRegistry(loops));
+  }
+
+  /** Returns the monotonic time. */
+  public long getNanos() {
+    return loops.getCoreLoop().getNanos();
+  }
+}

@@ -1,0 +1,29 @@
+package io.rejoindb.connection.session;
+
+import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
+
+/**
+ * A message that answers no command: a push in RESP3, and an array in RESP2, as on a subscribed
+ * connection. It is encoded once, however many connections get it.
+ */
+public record PushMessage(Reply.PreEncoded encoded) {
+  private static final byte PUSH_TYPE = '>';
+
+  /** Creates a message of {@code elements}, of which the first names its kind. */
+  public static PushMessage of(Reply... elements) {
+    Reply array = Reply.array(elements);
+    byte[] resp3 = RespEncoder.encodeToBytes(array, RespVersion.RESP3);
+    // A push differs from an array only in its type byte.
+    resp3[0] = PUSH_TYPE;
+    return new PushMessage(
+        new Reply.PreEncoded(RespEncoder.encodeToBytes(array, RespVersion.RESP2), resp3));
+  }
+
+  /** Returns the memory that a queue retains with this message. */
+  public long getSizeBytes() {
+    return 2L * ReplySizes.ELEMENT_OVERHEAD_BYTES + encoded.resp2().length + encoded.resp3().length;
+  }
+}

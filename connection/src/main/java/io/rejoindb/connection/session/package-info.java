@@ -1,0 +1,2 @@
+/** The state that the commands of a connection read and change. */
+package io.rejoindb.connection.session;

@@ -1,0 +1,193 @@
+package io.rejoindb.connection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.channel.EventLoop;
+import io.rejoindb.connection.backend.Backend;
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.loop.ConnectionLoop;
+import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.session.Authenticator;
+import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.ConnectionOptions;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.connection.session.PushMessage;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.transport.Channels;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A port with fixed loops and a back end whose requests the test answers. */
+class ClientPortTest {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  private final List<EventLoop> eventLoops =
+      List.of(Channels.createEventLoop("first"), Channels.createEventLoop("second"));
+  private final ConnectionContext context =
+      new ConnectionContext(
+          new ConnectionOptions(MINUTE, MINUTE, 100, 4 << 20),
+          Authenticator.NONE,
+          ConnectionLoops.createFixed(eventLoops.getFirst(), eventLoops),
+          () -> false);
+  private final BlockingQueue<FakeBackend> backends = new LinkedBlockingQueue<>();
+  private final ClientPort port = new ClientPort(context, _ -> {}, this::createBackend);
+  private final InetSocketAddress address =
+      (InetSocketAddress)
+          port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+              .syncUninterruptibly()
+              .channel()
+              .localAddress();
+
+  private RespSocket client;
+  private FakeBackend backend;
+
+  @BeforeEach
+  void connectClient() throws Exception {
+    client = new RespSocket(new Socket(), address);
+    client.call("PING");
+    backend = backends.take();
+  }
+
+  @AfterEach
+  void stopPort() throws IOException {
+    client.close();
+    assertThat(port.drain(Duration.ZERO, () -> false)).succeedsWithin(MINUTE);
+    await().until(() -> context.memoryBudget().getReservedBytes() == 0);
+    eventLoops.forEach(
+        loop -> loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly());
+  }
+
+  @Test
+  void sendsRepliesInTheOrderOfTheCommands() throws Exception {
+    client.send("WRITE 1", "PING", "WRITE 2");
+    Exchange first = backend.requests.take();
+
+    backend.answerRequest(backend.requests.take(), Reply.simpleString("second"));
+    backend.answerRequest(first, Reply.simpleString("first"));
+
+    assertThat(List.of(client.receive(), client.receive(), client.receive()))
+        .containsExactly("first", "PONG", "second");
+  }
+
+  @Test
+  void mergesTheLocalCommandsOfATransaction() throws Exception {
+    client.callAll("MULTI", "WRITE 1", "PING", "WRITE 2");
+    client.send("EXEC");
+
+    backend.answerRequest(backend.requests.take(), Reply.array(Reply.integer(1), Reply.integer(2)));
+
+    assertThat(client.receive()).isEqualTo("[1, PONG, 2]");
+  }
+
+  @Test
+  void describesAStandaloneServer() throws IOException {
+    assertThat(client.call("HELLO 2")).contains("mode, standalone");
+    assertThat(client.call("SELECT 1")).isEqualTo("-ERR DB index is out of range");
+  }
+
+  @Test
+  void assignsConnectionsToFixedLoopsInTurn() throws Exception {
+    try (RespSocket other = new RespSocket(new Socket(), address)) {
+      ConnectionLoop loop = backend.connection.getLoop();
+      other.call("PING");
+      client.callAll(Collections.nCopies(20_000, "PING").toArray(String[]::new));
+
+      assertThat(backend.connection.getLoop())
+          .isEqualTo(loop)
+          .isNotEqualTo(backends.take().connection.getLoop());
+    }
+  }
+
+  @Test
+  void pushPassesAnUnansweredRequest() throws Exception {
+    client.send("WRITE 1");
+    Exchange request = backend.requests.take();
+
+    assertThat(backend.connection.push(PushMessage.of(Reply.bulk("message"), Reply.bulk("a"))))
+        .isTrue();
+
+    assertThat(client.receive()).isEqualTo("[message, a]");
+    backend.answerRequest(request, Reply.OK);
+    assertThat(client.receive()).isEqualTo("OK");
+  }
+
+  @Test
+  void pushHasItsOwnTypeInResp3() throws Exception {
+    try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+      BufferedReader lines =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      socket.getOutputStream().write("HELLO 3\r\nPING\r\n".getBytes(UTF_8));
+      assertThat(lines.lines().anyMatch("+PONG"::equals)).isTrue();
+
+      backends.take().connection.push(PushMessage.of(Reply.bulk("message"), Reply.NULL));
+
+      assertThat(lines.lines().limit(4)).containsExactly(">2", "$7", "message", "_");
+    }
+  }
+
+  @Test
+  void pushesNeverSplitALargeReply() throws Exception {
+    String value = "v".repeat(16 << 20);
+    client.send("WRITE 1");
+    backend.answerRequest(backend.requests.take(), Reply.bulk(value));
+    CompletableFuture<Boolean> isQueued = new CompletableFuture<>();
+
+    backend.connection.execute(
+        () -> isQueued.complete(backend.connection.push(PushMessage.of(Reply.bulk("message")))));
+
+    assertThat(isQueued.join()).isTrue();
+    assertThat(client.receive().equals(value)).isTrue();
+    assertThat(client.receive()).isEqualTo("[message]");
+  }
+
+  @Test
+  void closesAConnectionThatLeavesItsPushesUnread() {
+    PushMessage message = PushMessage.of(Reply.bulk("message"), Reply.bulk(new byte[10_000]));
+
+    long acceptedCount =
+        IntStream.range(0, 100_000).takeWhile(_ -> backend.connection.push(message)).count();
+
+    assertThat(acceptedCount).isBetween(10L, 10_000L);
+    await().until(() -> context.loops().getConnectionCount() == 0);
+    assertThat(context.loops().sumMetrics().getCount(ConnectionCounter.CONNECTIONS_EVICTED))
+        .isOne();
+  }
+
+  @Test
+  void drainAnswersUnfinishedRequestsAfterItsTimeout() throws Exception {
+    client.send("WRITE 1");
+    await().until(() -> !backend.requests.isEmpty());
+
+    CompletableFuture<Boolean> drained = port.drain(Duration.ZERO, () -> false);
+
+    assertThat(client.receive()).isEqualTo("-UNKNOWNOUTCOME cancelled");
+    assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+    assertThat(drained).succeedsWithin(MINUTE);
+  }
+
+  private Backend createBackend(Connection connection) {
+    FakeBackend created = new FakeBackend(connection);
+    backends.add(created);
+    return created;
+  }
+}

@@ -1,0 +1,292 @@
+package io.rejoindb.frontend;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.connection.backend.Backend;
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.backend.PendingReplies;
+import io.rejoindb.connection.loop.ConnectionLoop;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.session.ConnectionState;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.connection.session.Transaction;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.routing.ForwardingStream;
+import io.rejoindb.records.routing.RequestRouter;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.transport.NettyTaskLoop;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the commands of one connection in this replica's group, or redirects them. */
+final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordExchange> {
+  private final FrontendContext context;
+  private final Connection connection;
+  private final ClientState client;
+  private final CommandInterpreter interpreter;
+  private final PipelineRefusal pipelineRefusal;
+  private final ResendBarrier resendBarrier;
+  private final ForwardingClient forwarding;
+
+  private RequestRouter<RecordExchange> router;
+  private ExchangeRecorder recorder;
+
+  ReplicaBackend(FrontendContext context, Connection connection) {
+    this.context = context;
+    this.connection = connection;
+    client = new ClientState(connection.getSession(), context);
+    resendBarrier = new ResendBarrier(connection, client);
+    interpreter = new CommandInterpreter(client, () -> !isIdle(), resendBarrier);
+    pipelineRefusal = new PipelineRefusal(connection, client);
+    forwarding = new ForwardingClient(client, connection::abort);
+    joinLoop();
+  }
+
+  @Override
+  public Transaction<?> getTransaction() {
+    return client.transaction;
+  }
+
+  @Override
+  public long computeSize(byte[][] arguments) {
+    return CommandInterpreter.computeSize(arguments);
+  }
+
+  @Override
+  public Exchange interpretCommand(byte[][] arguments) {
+    boolean isInTransaction = client.transaction.isOpen() || client.watches.isRequested();
+    Exchange exchange = interpreter.interpretCommand(arguments);
+    if (exchange instanceof RecordExchange request) {
+      request.setInTransaction(isInTransaction);
+    }
+    return exchange;
+  }
+
+  @Override
+  public void startExchange(Exchange exchange) {
+    client.selfRedirects.recordExchange(exchange);
+    if (exchange instanceof RecordExchange request) {
+      startRequest(request);
+    } else if (exchange.isRefusal()) {
+      exchange.setSequenceNumber(client.sequence.addRefusal(requireNonNull(exchange.findReply())));
+    }
+  }
+
+  @Override
+  public void routeHeldRequests() {
+    router.routeHeldRequests();
+    client.hasForwardedRequest |= router.hasForwardedRequests();
+  }
+
+  @Override
+  public boolean tryReleaseExchanges(boolean canDecodeInput) {
+    return resendBarrier.tryReleaseExchanges(router, canDecodeInput);
+  }
+
+  @Override
+  public void flush() {
+    Exchange unansweredRequest = pipelineRefusal.findUnansweredRequest();
+    if (unansweredRequest != null && connection.getReplies().isNext(unansweredRequest)) {
+      closeRouter();
+      connection.getReplies().discardReplies();
+    }
+    router.flush();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return router.isIdle();
+  }
+
+  @Override
+  public boolean hasHeldRequests() {
+    return router.hasHeldRequests();
+  }
+
+  /** Another process may yet execute a forwarded request. */
+  @Override
+  public boolean prepareCancellation() {
+    if (router.hasForwardedRequests()) {
+      return false;
+    }
+    router.redirectUnfinishedReads();
+    return true;
+  }
+
+  @Override
+  public void cancelRequests() {
+    closeRouter();
+    // A request of a closed connection may still be in flight behind a refusal.
+    if (client.session.getState() != ConnectionState.CLOSED) {
+      client.sequence.endRefusal();
+    }
+  }
+
+  @Override
+  public void recordInput(int byteCount) {
+    pipelineRefusal.recordInput(byteCount, connection.getReplies().isIdle());
+  }
+
+  @Override
+  public @Nullable Reply finishReply(Exchange head, Reply reply) {
+    if (pipelineRefusal.withholdReply(head)) {
+      return null;
+    }
+    return head instanceof RecordExchange request
+        ? client.selfRedirects.finishReply(request, reply)
+        : reply;
+  }
+
+  @Override
+  public void recordReply(Exchange exchange, Reply reply, long latencyNanos) {
+    if (exchange instanceof RecordExchange request && request.isMeasured()) {
+      recorder.recordRequest(
+          client.session,
+          request.getRequest(),
+          latencyNanos,
+          exchange.getArrivalNanos() + latencyNanos);
+    }
+  }
+
+  @Override
+  public void finishPasses() {
+    if (connection.getReplies().getQueuedCount() == 0
+        && connection.getInput().isBetweenRequests()) {
+      router.endRefusal();
+    }
+    pipelineRefusal.scheduleCheck();
+  }
+
+  @Override
+  public boolean mayBeReceivingCall() {
+    return pipelineRefusal.mayContinueCall(connection.getInput().isBetweenRequests());
+  }
+
+  @Override
+  public boolean mayMove() {
+    return !pipelineRefusal.isActive() && !resendBarrier.isActive() && !router.isRefusing();
+  }
+
+  @Override
+  public void leaveLoop() {
+    pipelineRefusal.cancelCheck();
+    router.close();
+  }
+
+  @Override
+  public void joinLoop() {
+    ConnectionLoop loop = connection.getLoop();
+    recorder = context.diagnostics().getRecorder(loop);
+    router =
+        new RequestRouter<>(
+            context.requests(),
+            new NettyTaskLoop(loop.getEventLoop()),
+            new StandbyLocator(
+                new TopologyLocator(context, loop.getMetrics()),
+                client,
+                loop.getEventLoop(),
+                () -> connection.execute(this::resumeHeldRequests)),
+            client.sequence,
+            client.sessionCheck,
+            this);
+  }
+
+  @Override
+  public void onProgress() {
+    connection.advance();
+  }
+
+  /** Reads produce their replies only when these can be sent, which bounds their memory. */
+  @Override
+  public boolean canAcceptReplies() {
+    PendingReplies replies = connection.getReplies();
+    try {
+      replies.encodeReadyReplies(connection.getLoop());
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      // The caller is a task that serves other connections too.
+      connection.fail(failure);
+    }
+    boolean awaitsWrite =
+        replies.findNextExchange() instanceof RecordExchange next
+            && next.isWrite()
+            && !next.getRequest().isDone();
+    return !(replies.isReplyStarted() || awaitsWrite) || resendBarrier.blocksWriter(replies);
+  }
+
+  @Override
+  public boolean reserveReplyMemory(RecordExchange exchange) {
+    connection.getReplies().encodeReadyReplies(connection.getLoop());
+    return connection.getReplies().isNext(exchange)
+        && exchange.getRequest().reserveReplyMemory(connection::onMemoryAvailable);
+  }
+
+  @Override
+  public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
+    return GroupRedirects.redirectFromLeader(client, slot, owner);
+  }
+
+  @Override
+  public @Nullable Reply findWriteRefusal(RecordExchange exchange, int slot) {
+    return pipelineRefusal.findWriteRefusal(exchange, slot);
+  }
+
+  @Override
+  public @Nullable Reply findReadRefusal(RecordExchange exchange, int slot) {
+    return pipelineRefusal.findReadRefusal(exchange, slot);
+  }
+
+  @Override
+  public @Nullable Reply startSelfRedirection(RecordExchange exchange) {
+    return client.selfRedirects.startRedirection(exchange);
+  }
+
+  @Override
+  public @Nullable Reply continueSelfRedirection(RecordExchange exchange) {
+    return client.selfRedirects.continueRedirection(exchange);
+  }
+
+  @Override
+  public Reply adaptReadRedirection(Request read, Reply redirection) {
+    // The slot map of node-redis routes no read to a follower, so it needs MOVED to reload it.
+    Reply adapted =
+        NodeRedisRedirects.isNodeRedis(client)
+            ? redirection
+            : client.readRedirects.adaptRedirection(
+                (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
+    return client.watches.replaceWatchedRedirection(
+        read.getSlot(), NodeRedisRedirects.adaptRedirection(client, read, adapted));
+  }
+
+  @Override
+  public Reply adaptWriteRedirection(Request write, Reply redirection) {
+    return client.watches.replaceWatchedRedirection(
+        write.getSlot(), NodeRedisRedirects.adaptRedirection(client, write, redirection));
+  }
+
+  @Override
+  public @Nullable ForwardingStream findForwardingStream() {
+    return forwarding.findStream();
+  }
+
+  private void startRequest(RecordExchange exchange) {
+    exchange.setService(context.requests());
+    exchange.appendToSequence(client.sequence);
+    if (context.mirror().offerRequest(exchange.getRequest(), exchange.getArrivalNanos())) {
+      connection.getLoop().getMetrics().addCount(ConnectionCounter.REQUESTS_MIRRORED, 1);
+    }
+    if (!resendBarrier.tryHoldExchange(exchange)) {
+      router.addExchange(exchange);
+    }
+  }
+
+  private void resumeHeldRequests() {
+    if (hasHeldRequests()) {
+      connection.advance();
+    }
+  }
+
+  private void closeRouter() {
+    resendBarrier.refuseExchanges();
+    router.close();
+  }
+}
