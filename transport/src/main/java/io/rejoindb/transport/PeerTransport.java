@@ -7,7 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.util.concurrent.Future;
 import io.rejoindb.config.Ports;
@@ -15,6 +15,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.dns.HostResolver;
 import io.rejoindb.platform.disk.DescriptorBudget;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -36,8 +37,7 @@ public final class PeerTransport implements PeerConnector {
   static final int MAX_UNAUTHENTICATED_CONNECTION_COUNT =
       DescriptorBudget.readCurrent().getHandshakeCount();
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int DEAD_CONNECTION_TIMEOUT_MILLIS = 4000;
-  private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
+  private static final Duration DEAD_CONNECTION_TIMEOUT = Duration.ofSeconds(4);
   private static final ChannelHandler LENGTH_PREPENDER = new LengthFieldPrepender(Integer.BYTES);
 
   private final EventLoop eventLoop;
@@ -45,6 +45,7 @@ public final class PeerTransport implements PeerConnector {
   private final TransportSecurity security;
   private final Duration handshakeTimeout;
   private final HostResolver resolver;
+  private final DeadConnectionDetector deadConnectionDetector;
   private final Map<Purpose, Consumer<Channel>> receivers = new ConcurrentHashMap<>();
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
   private final Set<Channel> authenticatedChannels = ConcurrentHashMap.newKeySet();
@@ -71,6 +72,7 @@ public final class PeerTransport implements PeerConnector {
       Duration handshakeTimeout,
       HostResolver.NameService nameService) {
     this.resolver = new HostResolver(nameService, Duration.ZERO);
+    this.deadConnectionDetector = new DeadConnectionDetector(eventLoop, DEAD_CONNECTION_TIMEOUT);
     this.eventLoop = eventLoop;
     this.credentials = credentials;
     this.security = security;
@@ -86,6 +88,17 @@ public final class PeerTransport implements PeerConnector {
   public static boolean isSameProcess(@Nullable Throwable failure) {
     return failure instanceof HandshakeException rejected
         && rejected.getRejection() == Rejection.SAME_PROCESS;
+  }
+
+  /**
+   * Returns whether {@code failure} shows that no process listens at the dialed address. Netty
+   * throws {@link ConnectException} for local errors too, such as a lack of ports, and gives the
+   * errno only in the message.
+   */
+  public static boolean isConnectionRefused(@Nullable Throwable failure) {
+    return failure instanceof ConnectException
+        && String.valueOf(failure.getMessage())
+            .contains("failed with error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
   }
 
   /** Makes an authenticated {@code channel} carry a plain stream of bytes. */
@@ -274,12 +287,7 @@ public final class PeerTransport implements PeerConnector {
   }
 
   private void startHandshake(Channel channel, Handshake handshake) {
-    // The kernel detects a dead link or host without waking this process. A paused peer stays
-    // connected, which is right: only its silence is known, not that it is gone.
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS);
-    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, DEAD_CONNECTION_TIMEOUT_MILLIS);
+    deadConnectionDetector.addChannel(channel);
     channel.pipeline().addLast(new FrameDecoder(), LENGTH_PREPENDER, handshake);
     Future<?> timeout =
         eventLoop.schedule(() -> channel.close(), handshakeTimeout.toNanos(), TimeUnit.NANOSECONDS);

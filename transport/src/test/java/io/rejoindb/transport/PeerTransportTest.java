@@ -1,16 +1,21 @@
 package io.rejoindb.transport;
 
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
@@ -19,8 +24,14 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.transport.TestProcess.Options;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,9 +40,12 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class PeerTransportTest {
@@ -138,7 +152,85 @@ class PeerTransportTest {
     stopped.close();
 
     assertThatThrownBy(() -> connect(initiator, "a", stopped.getInfo().address()))
-        .hasCauseInstanceOf(ConnectException.class);
+        .hasCauseInstanceOf(ConnectException.class)
+        .cause()
+        .matches(PeerTransport::isConnectionRefused);
+  }
+
+  @Test
+  void takesNoLocalErrorForARefusal() throws Exception {
+    TestProcess process = startProcess(Options.createDefault("a"));
+    var target =
+        new InetSocketAddress(
+            InetAddress.getLoopbackAddress(), Ports.getPeerPort(process.getInfo().address()));
+    Bootstrap bootstrap =
+        Channels.createClientBootstrap(process.getEventLoop())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {}
+                });
+    Channel first =
+        bootstrap
+            .connect(target, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .sync()
+            .channel();
+
+    // The same pair of ports again gives EADDRNOTAVAIL, as when the ephemeral ports run out.
+    Throwable failure = bootstrap.connect(target, first.localAddress()).await().cause();
+
+    assertThat(failure).isInstanceOf(ConnectException.class);
+    assertThat(PeerTransport.isConnectionRefused(failure)).isFalse();
+  }
+
+  @Test
+  void keepsTheConnectionToAPeerThatReadsNothing() throws Exception {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    Channel channel =
+        connect(startProcess(Options.createDefault("b")), "a", acceptor.getInfo().address());
+    acceptedChannels.take().config().setAutoRead(false);
+
+    for (int index = 0; index < 32; index++) {
+      channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1 << 20]));
+    }
+
+    assertThat(channel.closeFuture().await(9, TimeUnit.SECONDS)).isFalse();
+    assertThat(channel.isWritable()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesTheConnectionToAHostThatAnswersNothing(boolean sendsData) throws Exception {
+    TestProcess acceptor = startProcess(Options.createDefault("a"));
+    Channel channel =
+        connect(startProcess(Options.createDefault("b")), "a", acceptor.getInfo().address());
+    disconnectSilently(acceptedChannels.take());
+
+    if (sendsData) {
+      channel.writeAndFlush(Unpooled.copiedBuffer("lost", UTF_8));
+    }
+
+    assertThat(channel.closeFuture().await(3, TimeUnit.SECONDS)).isFalse();
+    assertThat(channel.closeFuture().await(6, TimeUnit.SECONDS)).isTrue();
+  }
+
+  /** Makes the socket drop every packet, by a filter of the one instruction "return 0". */
+  private static void disconnectSilently(Channel channel) {
+    int solSocket = 1;
+    int soAttachFilter = 26;
+    short bpfReturn = 6;
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, false);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment instruction =
+          arena.allocateFrom(JAVA_SHORT, bpfReturn, (short) 0, (short) 0, (short) 0);
+      ByteBuffer program = ByteBuffer.allocateDirect(16).order(ByteOrder.nativeOrder());
+      program.putShort(0, (short) 1).putLong(8, instruction.address());
+      channel
+          .config()
+          .setOption(
+              new RawUnixChannelOption("SO_ATTACH_FILTER", solSocket, soAttachFilter, 16), program);
+    }
   }
 
   @Test

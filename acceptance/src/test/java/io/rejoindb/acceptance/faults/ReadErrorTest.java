@@ -67,6 +67,21 @@ class ReadErrorTest {
   }
 
   @Test
+  void shortReadsAreNoCorruption() throws Exception {
+    ServerProcess follower = cluster.getProcess(members.getLast());
+    follower.pause();
+    for (Path file : listFiles(follower, FIRST_SEGMENT_PATTERN)) {
+      faults.shortenReads(file);
+    }
+    follower.resume();
+
+    verifyReplicas();
+
+    assertThat(follower.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
+    assertNothingLost();
+  }
+
+  @Test
   void witnessRewritesAnUnreadableLog() throws Exception {
     ServerProcess witness =
         cluster.getAllProcesses().stream()
@@ -108,15 +123,20 @@ class ReadErrorTest {
   private void failReads(ServerProcess process, String pathPattern)
       throws IOException, InterruptedException {
     process.pause();
+    for (Path file : listFiles(process, pathPattern)) {
+      faults.failReads(file);
+    }
+    process.resume();
+  }
+
+  private static List<Path> listFiles(ServerProcess process, String pathPattern)
+      throws IOException {
     List<Path> files =
         Directories.listTree(process.getVolume()).stream()
             .filter(file -> file.toString().matches(pathPattern))
             .toList();
     assertThat(files).isNotEmpty();
-    for (Path file : files) {
-      faults.failReads(file);
-    }
-    process.resume();
+    return files;
   }
 
   private void assertNothingLost() throws Exception {

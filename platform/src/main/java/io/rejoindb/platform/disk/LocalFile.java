@@ -80,10 +80,17 @@ final class LocalFile implements DiskFile {
 
   private void readAligned(ByteBuffer destination, long offset) throws IOException {
     long endOffset = offset + destination.remaining();
-    transferBytes(SystemCall.PREAD64, destination, offset);
-    // A regular file returns fewer bytes than requested only at its end.
-    if (destination.hasRemaining()) {
-      throw new EOFException(name + " ends before offset " + endOffset);
+    // A read also returns early at a signal, or before a bad sector, whose error the next one
+    // reports.
+    while (destination.hasRemaining()) {
+      int requestedBytes = destination.remaining();
+      transferBytes(SystemCall.PREAD64, destination, endOffset - requestedBytes);
+      // With O_DIRECT, another read at the unaligned end of the file would fail with EINVAL.
+      if (destination.hasRemaining()
+          && (destination.remaining() == requestedBytes
+              || endOffset - destination.remaining() >= size())) {
+        throw new EOFException(name + " ends before offset " + endOffset);
+      }
     }
   }
 

@@ -114,7 +114,8 @@ enum SystemCall {
   long call(long first, long second, long third, long fourth, long fifth) {
     MemorySegment state = Downcall.CALL_STATE.get();
     while (true) {
-      long register = Downcall.invoke(address, state, first, second, third, fourth, fifth);
+      long register =
+          Downcall.invoke(this == OPEN, address, state, first, second, third, fourth, fifth);
       long result =
           this == LSEEK || this == STRERROR || this == ALIGNED_ALLOC ? register : (int) register;
       // free returns nothing, and so leaves any value in the register.
@@ -129,7 +130,7 @@ enum SystemCall {
     }
   }
 
-  /** Linking a signature costs tens of milliseconds at start-up, so all functions share one. */
+  /** Linking a signature costs tens of milliseconds at start-up, so functions share one. */
   private static final class Downcall {
     static final long ERRNO_OFFSET =
         Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
@@ -138,21 +139,38 @@ enum SystemCall {
         ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
 
     private static final MethodHandle HANDLE =
-        Linker.nativeLinker()
-            .downcallHandle(
-                FunctionDescriptor.of(
-                    JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                Linker.Option.captureCallState("errno"));
+        linkSignature(Linker.Option.captureCallState("errno"));
+
+    /** For {@code open}, whose arguments after the second are variadic. */
+    private static final MethodHandle VARIADIC_HANDLE =
+        linkSignature(Linker.Option.captureCallState("errno"), Linker.Option.firstVariadicArg(2));
+
+    private static MethodHandle linkSignature(Linker.Option... options) {
+      return Linker.nativeLinker()
+          .downcallHandle(
+              FunctionDescriptor.of(
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+              options);
+    }
 
     /** Searches as the dynamic linker does. The JDK's default lookup ignores LD_PRELOAD. */
     static long findFunction(String name) {
       long dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym").address();
       try (Arena arena = Arena.ofConfined()) {
-        return invoke(dlsym, CALL_STATE.get(), 0, arena.allocateFrom(name).address(), 0, 0, 0);
+        return invoke(
+            /* isVariadic= */ false,
+            dlsym,
+            CALL_STATE.get(),
+            0,
+            arena.allocateFrom(name).address(),
+            0,
+            0,
+            0);
       }
     }
 
     static long invoke(
+        boolean isVariadic,
         long function,
         MemorySegment state,
         long first,
@@ -161,9 +179,10 @@ enum SystemCall {
         long fourth,
         long fifth) {
       try {
-        return (long)
-            HANDLE.invokeExact(
-                MemorySegment.ofAddress(function), state, first, second, third, fourth, fifth);
+        MemorySegment target = MemorySegment.ofAddress(function);
+        return isVariadic
+            ? (long) VARIADIC_HANDLE.invokeExact(target, state, first, second, third, fourth, fifth)
+            : (long) HANDLE.invokeExact(target, state, first, second, third, fourth, fifth);
       } catch (Throwable failure) {
         throw new IllegalStateException("a call of the C library failed", failure);
       }

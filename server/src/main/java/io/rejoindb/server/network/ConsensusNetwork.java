@@ -20,7 +20,6 @@ import io.rejoindb.transport.PeerTransport;
 import io.rejoindb.transport.ProcessInfo;
 import io.rejoindb.transport.Purpose;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -430,7 +429,9 @@ public final class ConsensusNetwork {
       if (attemptCount >= PERSISTENT_FAILURE_COUNT && addressSources.forgetAddress(target)) {
         refreshAddresses();
       }
-      if (attemptCount == PERSISTENT_FAILURE_COUNT && !(cause instanceof ConnectException)) {
+      if (attemptCount == PERSISTENT_FAILURE_COUNT
+          && !PeerTransport.isConnectionRefused(cause)
+          && !(cause instanceof ConnectTimeoutException)) {
         problemLog.accept("cannot connect to " + target + ": " + cause.getMessage());
       }
     }
@@ -444,7 +445,7 @@ public final class ConsensusNetwork {
     private static boolean isRefusal(Throwable cause) {
       return cause instanceof HandshakeException rejected
           ? rejected.getRejection().isRecycledAddress()
-          : cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+          : PeerTransport.isConnectionRefused(cause);
     }
   }
 }
