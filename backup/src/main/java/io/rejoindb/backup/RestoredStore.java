@@ -123,7 +123,7 @@ public final class RestoredStore implements AutoCloseable {
     try (RowSnapshot snapshot = openSnapshot()) {
       RowKey rowKey = RowKeys.forRecord(key);
       byte[] row = snapshot.getValue(rowKey);
-      return row != null && !isExpired(new StoredRecord(rowKey, row, null).getExpiryTime());
+      return row != null && !isExpired(new StoredRecord(rowKey, row).getExpiryTime());
     }
   }
 

@@ -50,8 +50,16 @@ final class Replies {
   }
 
   static StoredRecord toRecord(String key, Reply version, Reply value) {
-    return value instanceof Reply.Bulk string
-        ? new StoredRecord.StringRecord(key, toLong(version), string.toBytes())
+    if (value instanceof Reply.Bulk string) {
+      return new StoredRecord.StringRecord(key, toLong(version), string.toBytes());
+    }
+    List<Reply> parts = toList(value);
+    return parts.size() == 2 && parts.get(1) instanceof Reply.Array elements
+        ? new StoredRecord.CollectionRecord(
+            key,
+            toLong(version),
+            toText(parts.get(0)),
+            elements.elements().stream().map(Replies::toBytes).toList())
         : new StoredRecord.HashRecord(key, toLong(version), toFields(value));
   }
 

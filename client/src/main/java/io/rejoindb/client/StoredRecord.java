@@ -2,10 +2,14 @@ package io.rejoindb.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A record as one read saw it: a {@link StringRecord} or a {@link HashRecord}. */
+/**
+ * A record as one read saw it: a {@link StringRecord}, a {@link HashRecord} or a {@link
+ * CollectionRecord}.
+ */
 public sealed interface StoredRecord {
   String key();
 
@@ -17,7 +21,7 @@ public sealed interface StoredRecord {
     if (this instanceof StringRecord string) {
       return string;
     }
-    throw new IllegalStateException("key " + key() + " holds a hash, not a string");
+    throw new IllegalStateException("key " + key() + " holds no string");
   }
 
   /** Returns this record as a hash record, or throws an {@link IllegalStateException}. */
@@ -25,7 +29,7 @@ public sealed interface StoredRecord {
     if (this instanceof HashRecord hash) {
       return hash;
     }
-    throw new IllegalStateException("key " + key() + " holds a string, not a hash");
+    throw new IllegalStateException("key " + key() + " holds no hash");
   }
 
   /** A record with one value. */
@@ -35,6 +39,15 @@ public sealed interface StoredRecord {
       return new String(value, UTF_8);
     }
   }
+
+  /**
+   * A set, a sorted set or a list.
+   *
+   * @param type as {@code TYPE} replies it
+   * @param elements as {@code SMEMBERS}, {@code ZRANGE WITHSCORES} or {@code LRANGE} reply them
+   */
+  record CollectionRecord(String key, long version, String type, List<byte[]> elements)
+      implements StoredRecord {}
 
   /** A record with named fields. */
   record HashRecord(String key, long version, Map<String, byte[]> fields) implements StoredRecord {

@@ -7,7 +7,7 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
-import io.rejoindb.records.command.GlobPattern;
+import io.rejoindb.records.handler.GlobPattern;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
 import java.time.Instant;

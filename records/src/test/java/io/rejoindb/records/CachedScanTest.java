@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.type.hash.HashType;
 import io.rejoindb.store.CacheMissException;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowRange;
@@ -52,7 +53,7 @@ class CachedScanTest extends ServingFixture {
         new KeyspaceReader(
             getStore().getCachedRows(),
             new ReadTime(() -> AgreedTime.ofMillis(leader.timeMillis.get())));
-    assertThat(cached.openHash("h".getBytes(UTF_8)).readAllFields())
+    assertThat(HashType.INSTANCE.openReader(cached, "h".getBytes(UTF_8)).readAllElements())
         .extracting(field -> new String(field.name(), UTF_8))
         .containsExactlyInAnyOrder("b", "c");
   }

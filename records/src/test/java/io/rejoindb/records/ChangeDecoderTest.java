@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.records.keyspace.ChangeDecoder;
+import io.rejoindb.records.feed.ChangeDecoder;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.resp.Reply;
@@ -201,7 +201,7 @@ class ChangeDecoderTest {
       case Change.Flush _ -> "flush";
       case Change.Deletion deletion -> deletion.isExpiry() ? "expire" : "delete";
       case Change.StringWrite write -> "string" + describeBase(write.key(), write.baseKey());
-      case Change.HashWrite write -> "hash" + describeBase(write.key(), write.baseKey());
+      case Change.ElementWrite write -> write.type() + describeBase(write.key(), write.baseKey());
     };
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.records.keyspace.ChangeDecoder;
+import io.rejoindb.records.feed.ChangeDecoder;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.row.ChunkedValue;

@@ -8,6 +8,9 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.collection.CollectionType;
+import io.rejoindb.records.type.registry.ValueTypes;
+import io.rejoindb.records.type.string.StringReads;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.CommittedTransaction;
 import io.rejoindb.resp.feed.HashField;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored records by key, as read from rows or as replayed from logical changes. */
 record LogicalState(Map<String, KeyState> keys) {
-  /** A string has {@code text}, and a hash has {@code fields}. */
+  /** A string has {@code text}, and a collection has {@code fields}, as in {@code RecordMirror}. */
   record KeyState(long version, long expiryTime, String text, Map<String, String> fields) {
     static final KeyState EMPTY = new KeyState(0, 0, "", Map.of());
 
@@ -48,13 +51,14 @@ record LogicalState(Map<String, KeyState> keys) {
     KeyspaceReader keyspace = new KeyspaceReader(rows, new ReadTime(() -> null));
     try (RowCursor records = rows.openCursor(RowFamily.RECORD.getRange(), ScanOrder.ASCENDING)) {
       while (records.advance()) {
-        StoredRecord record = new StoredRecord(records.getKey(), records.getValue(), null);
+        StoredRecord record = new StoredRecord(records.getKey(), records.getValue());
         Map<String, String> fields = new HashMap<>();
         String text = "";
-        if (record.isString()) {
-          text = toText(keyspace.readRange(record, 0, record.getLength()));
+        if (ValueTypes.getType(record) instanceof CollectionType type) {
+          text = describeType(type.getName());
+          putFields(fields, type.createReader(keyspace, record).readAllElements());
         } else {
-          putFields(fields, keyspace.openHash(record).readAllFields());
+          text = toText(StringReads.readValue(keyspace, record));
         }
         state.keys.put(
             toText(record.getKey()),
@@ -93,14 +97,21 @@ record LogicalState(Map<String, KeyState> keys) {
               write.key(),
               new KeyState(write.version(), write.expiryTime(), toText(value), Map.of()));
         }
-        case Change.HashWrite write -> {
+        case Change.ElementWrite write -> {
           Map<String, String> fields = new HashMap<>(before.getBase(write.baseKey()).fields);
-          putFields(fields, write.fields());
+          putFields(fields, write.elements());
           write.removedNames().forEach(name -> fields.remove(toText(name)));
-          putKey(write.key(), new KeyState(write.version(), write.expiryTime(), "", fields));
+          putKey(
+              write.key(),
+              new KeyState(
+                  write.version(), write.expiryTime(), describeType(write.type()), fields));
         }
       }
     }
+  }
+
+  private static String describeType(String typeName) {
+    return typeName.equals("hash") ? "" : typeName;
   }
 
   private void applyDeletion(Change.Deletion deletion, long timeMillis) {

@@ -140,7 +140,7 @@ final class MemoryGroup {
     for (byte[] key : keys) {
       keyspace.beginRequest(null);
       keyspace.deleteIfExpired(key);
-      assertThat(keyspace.peekRecord(key)).isNull();
+      assertThat(keyspace.findRecord(key)).isNull();
     }
     return keys.size();
   }

@@ -8,6 +8,7 @@ import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.records.execution.Workers;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.type.hash.HashType;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -86,7 +87,9 @@ class StaleForkTest {
     MemoryGroup.executeCommand(forkWriter, TestConnection.splitWords("SET {a}first 1"));
     MemoryGroup.executeCommand(forkWriter, TestConnection.splitWords("HSET {a}own field " + value));
 
-    assertThat(forkWriter.openHash("{a}own".getBytes(US_ASCII)).readAllFields()).hasSize(1);
+    assertThat(
+            HashType.INSTANCE.openReader(forkWriter, "{a}own".getBytes(US_ASCII)).readAllElements())
+        .hasSize(1);
     assertThat(group.keyspace.getForks().tryMergeFork(fork)).isFalse();
   }
 

@@ -123,24 +123,63 @@ public sealed interface Reply {
     }
   }
 
-  /**
-   * An array or a map of {@code firstElements}, and then of {@code streamedCount} elements (at
-   * least one) that are read while it is encoded. A decoder never returns this type.
-   */
-  record StreamedAggregate(
-      boolean isMap, List<Reply> firstElements, long streamedCount, ElementSource source)
-      implements Reply {
-    public void writeHeader(ByteBuf out, RespVersion version) {
-      long elementCount = firstElements.size() + streamedCount;
-      if (isMap) {
+  /** The types of replies that have elements. */
+  enum AggregateKind {
+    ARRAY,
+    SET,
+    MAP,
+    PAIRS;
+
+    public Reply createReply(List<Reply> elements) {
+      return switch (this) {
+        case ARRAY -> new Array(elements);
+        case SET -> new Set(elements);
+        case MAP -> new Map(elements);
+        case PAIRS -> new Pairs(elements);
+      };
+    }
+
+    /** For pairs it is that of a flat array, which only RESP2 has. */
+    public void writeHeader(ByteBuf out, long elementCount, RespVersion version) {
+      if (this == MAP) {
         RespEncoder.writeMapHeader(out, elementCount / 2, version);
       } else {
-        RespEncoder.writeHeader(out, '*', elementCount);
+        RespEncoder.writeHeader(
+            out, this == SET && version == RespVersion.RESP3 ? '~' : '*', elementCount);
       }
+    }
+  }
+
+  /**
+   * An aggregate of {@code firstElements}, and then of {@code streamedCount} elements (at least
+   * one) that are read while it is encoded. A decoder never returns this type.
+   */
+  record StreamedAggregate(
+      AggregateKind kind, List<Reply> firstElements, long streamedCount, ElementSource source)
+      implements Reply {
+    /** Returns the reply to encode in {@code version}, where pairs may need an array each. */
+    public StreamedAggregate resolvePairs(RespVersion version) {
+      if (kind != AggregateKind.PAIRS || version == RespVersion.RESP2) {
+        return this;
+      }
+      long pairCount = (firstElements.size() + streamedCount) / 2;
+      return new StreamedAggregate(
+          AggregateKind.ARRAY,
+          List.of(),
+          pairCount,
+          new PairSource(firstElements.iterator(), source));
+    }
+
+    public void writeHeader(ByteBuf out, RespVersion version) {
+      kind.writeHeader(out, firstElements.size() + streamedCount, version);
     }
 
     @Override
     public void encode(ByteBuf out, RespVersion version) {
+      resolvePairs(version).encodeResolved(out, version);
+    }
+
+    private void encodeResolved(ByteBuf out, RespVersion version) {
       writeHeader(out, version);
       encodeElements(out, version, firstElements);
       try {
@@ -278,7 +317,7 @@ public sealed interface Reply {
   record Set(List<Reply> elements) implements Reply {
     @Override
     public void encode(ByteBuf out, RespVersion version) {
-      RespEncoder.writeHeader(out, version == RespVersion.RESP3 ? '~' : '*', elements.size());
+      AggregateKind.SET.writeHeader(out, elements.size(), version);
       encodeElements(out, version, elements);
     }
   }

@@ -8,14 +8,16 @@ public enum RowFamily {
   APPLIED_STATE('a'),
   /** The chunks of large values. */
   CHUNK('c'),
-  /** One row for each field whose value is in chunks. */
+  /** One row for each element whose value is in chunks. */
   CHUNKED_FIELD('d'),
-  /** One row for each field of a large hash. */
+  /** One row for each element of a large collection, such as a field of a hash. */
   FIELD('f'),
   /** The group's replicated settings. */
   GROUP_SETTINGS('g'),
   /** The keyspace's counters and clock. */
   METADATA('m'),
+  /** The nodes of the rank trees of large collections, which follow from their elements. */
+  RANK_NODE('n'),
   /** The slots that the group owns, and its moves. */
   OWNERSHIP('o'),
   /** One row for each key, ordered by slot and key. */

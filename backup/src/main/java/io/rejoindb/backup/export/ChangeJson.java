@@ -48,7 +48,7 @@ public final class ChangeJson {
   public static JsonObject encodeChange(Change change) {
     return switch (change) {
       case Change.StringWrite write -> encodeString(write);
-      case Change.HashWrite write -> encodeHash(write);
+      case Change.ElementWrite write -> encodeElements(write);
       case Change.Deletion deletion ->
           encodeKey(deletion.isExpiry() ? "expire" : "delete", deletion.key(), deletion.version());
       case Change.Flush flush -> {
@@ -78,11 +78,17 @@ public final class ChangeJson {
     return json;
   }
 
-  private static JsonObject encodeHash(Change.HashWrite write) {
-    JsonObject json = encodeWrite(write.baseKey() == null ? "hash" : "hpatch", write);
+  private static JsonObject encodeElements(Change.ElementWrite write) {
+    JsonObject json;
+    if (write instanceof Change.HashWrite) {
+      json = encodeWrite(write.baseKey() == null ? "hash" : "hpatch", write);
+    } else {
+      json = encodeWrite(write.baseKey() == null ? "collection" : "cpatch", write);
+      json.addProperty("type", write.type());
+    }
     JsonObject fields = new JsonObject();
     JsonObject binaryFields = new JsonObject();
-    for (HashField field : write.fields()) {
+    for (HashField field : write.elements()) {
       String name = decodeUtf8(field.name());
       if (name != null) {
         fields.add(name, encodeBytes(field.value()));

@@ -1,6 +1,7 @@
 package io.rejoindb.backup.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.gson.JsonArray;
@@ -8,8 +9,12 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.type.collection.CollectionType;
+import io.rejoindb.records.type.hash.HashType;
+import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import java.io.IOException;
@@ -35,6 +40,7 @@ final class RecordParser implements AutoCloseable {
   private static final Set<String> PROPERTY_NAMES =
       Set.of(
           "kind",
+          "type",
           "key",
           "version",
           "expiry",
@@ -53,8 +59,7 @@ final class RecordParser implements AutoCloseable {
   private final LineReader lines;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private long lineNumber;
-  private byte @Nullable [] previousHashKey;
-  private long previousExpiryTime;
+  private Change.@Nullable Write previousPart;
   private boolean expectsContinuation;
 
   RecordParser(Path file) throws IOException {
@@ -68,7 +73,7 @@ final class RecordParser implements AutoCloseable {
   }
 
   /**
-   * Returns the next record or part of a hash, or null at the end.
+   * Returns the next record or part of a collection, or null at the end.
    *
    * @throws ConfigException with the file, the line and the cause
    */
@@ -81,14 +86,13 @@ final class RecordParser implements AutoCloseable {
           throw new IllegalArgumentException(
               "the line has more than "
                   + LineReader.MAX_LINE_BYTES
-                  + " bytes; continue a large hash in hpatch lines");
+                  + " bytes; continue a large hash in hpatch lines, or another collection in cpatch lines");
         }
         String line = decoder.decode(ByteBuffer.wrap(bytes)).toString();
         if (!line.replace(BYTE_ORDER_MARK, "").isBlank()) {
           Change.Write part =
               parsePart(requireObject(Json.parse(line, JsonElement.class), "the line"));
-          previousHashKey = part instanceof Change.HashWrite ? part.key() : null;
-          previousExpiryTime = part.expiryTime();
+          previousPart = part;
           return part;
         }
       } catch (CharacterCodingException invalid) {
@@ -98,7 +102,7 @@ final class RecordParser implements AutoCloseable {
                 + lineNumber
                 + ": not valid UTF-8; write such bytes as {\"base64\": \"...\"}",
             invalid);
-      } catch (IllegalArgumentException invalid) {
+      } catch (IllegalArgumentException | CommandException invalid) {
         throw new ConfigException(file + ":" + lineNumber + ": " + invalid.getMessage(), invalid);
       }
     }
@@ -107,7 +111,7 @@ final class RecordParser implements AutoCloseable {
           file
               + ":"
               + lineNumber
-              + ": the file ends within a hash, whose last line has more: true");
+              + ": the file ends within a hash or another collection, whose last line has more: true");
     }
     return null;
   }
@@ -129,9 +133,12 @@ final class RecordParser implements AutoCloseable {
     checkInput(EXPIRY.matcher(expiry).matches(), "expiry must be an integer of Unix milliseconds");
     long expiryTime = Long.parseLong(expiry);
     String kind = json.get("kind") instanceof JsonPrimitive text ? text.getAsString() : "";
+    boolean isContinuation = kind.equals("hpatch") || kind.equals("cpatch");
     checkInput(
-        !expectsContinuation || kind.equals("hpatch"),
-        "expected an hpatch, because the previous line has more: true");
+        !expectsContinuation || isContinuation,
+        "expected an hpatch or a cpatch, because the previous line has more: true");
+    boolean hasType = kind.equals("collection") || kind.equals("cpatch");
+    checkInput(hasType || !json.has("type"), "only the kinds collection and cpatch have a type");
     JsonElement more =
         requireNonNullElse(json.get(ChangeJson.MORE_PROPERTY), new JsonPrimitive(false));
     checkInput(
@@ -142,19 +149,27 @@ final class RecordParser implements AutoCloseable {
       return Change.StringWrite.ofValue(
           key, 0, expiryTime, parseBytes(json.get("value"), "value", RecordLimits.MAX_VALUE_BYTES));
     }
-    boolean isContinuation = kind.equals("hpatch");
-    checkInput(isContinuation || kind.equals("hash"), "kind must be set, hash or hpatch");
-    checkInput(!json.has("value"), "a hash has no value");
+    checkInput(
+        hasType || isContinuation || kind.equals("hash"),
+        "kind must be set, hash, hpatch, collection or cpatch");
+    CollectionType type = hasType ? parseType(json.get("type")) : HashType.INSTANCE;
+    checkInput(!json.has("value"), "a " + type.getName() + " has no value");
     checkInput(
         !json.has("removed") || json.get("removed").equals(new JsonArray()),
         "removed must be empty");
-    checkInput(
-        !isContinuation
-            || (Arrays.equals(key, previousHashKey) && json.get("key").equals(json.get("base"))),
-        "an hpatch must continue the hash of the previous line");
-    checkInput(
-        !isContinuation || expiryTime == previousExpiryTime,
-        "an hpatch must have the expiry of its hash, " + previousExpiryTime);
+    if (isContinuation) {
+      String subject = hasType ? "a cpatch" : "an hpatch";
+      checkInput(
+          previousPart instanceof Change.ElementWrite previous
+              && previous.type().equals(type.getName())
+              && Arrays.equals(key, previous.key())
+              && json.get("key").equals(json.get("base")),
+          subject + " must continue the " + type.getName() + " of the previous line");
+      long previousExpiryTime = requireNonNull(previousPart).expiryTime();
+      checkInput(
+          expiryTime == previousExpiryTime,
+          subject + " must have the expiry of its " + type.getName() + ", " + previousExpiryTime);
+    }
     List<HashField> fields = new ArrayList<>();
     Set<ByteBuffer> fieldNames = new HashSet<>();
     for (String property : List.of("fields", "base64_fields")) {
@@ -170,13 +185,29 @@ final class RecordParser implements AutoCloseable {
               property + " repeats a field's name as " + new JsonPrimitive(field.getKey()));
         }
         fields.add(
-            new HashField(
-                checkLength(name, "a field's name", RecordLimits.MAX_KEY_BYTES),
-                parseBytes(field.getValue(), "a field's value", RecordLimits.MAX_VALUE_BYTES)));
+            type.parseElement(
+                new HashField(
+                    checkLength(name, "a field's name", type.getMaxNameBytes()),
+                    parseBytes(
+                        field.getValue(), "a field's value", RecordLimits.MAX_VALUE_BYTES))));
       }
     }
-    checkInput(isContinuation || !fields.isEmpty(), "a hash needs a field");
-    return new Change.HashWrite(key, 0, expiryTime, isContinuation ? key : null, fields, List.of());
+    checkInput(isContinuation || !fields.isEmpty(), "a " + type.getName() + " needs a field");
+    byte[] baseKey = isContinuation ? key : null;
+    return hasType
+        ? new Change.CollectionWrite(key, 0, expiryTime, baseKey, type.getName(), fields, List.of())
+        : new Change.HashWrite(key, 0, expiryTime, baseKey, fields, List.of());
+  }
+
+  private static CollectionType parseType(@Nullable JsonElement json) {
+    CollectionType type =
+        json instanceof JsonPrimitive name
+            ? ValueTypes.findCollectionType(name.getAsString())
+            : null;
+    if (type == null) {
+      throw new IllegalArgumentException("type is " + json + ", which is no collection type");
+    }
+    return type;
   }
 
   private static byte[] parseBytes(@Nullable JsonElement json, String description, long maxBytes) {

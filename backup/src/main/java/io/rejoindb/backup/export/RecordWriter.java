@@ -76,7 +76,7 @@ public final class RecordWriter {
 
   private byte @Nullable [] stagingKey;
 
-  /** The staged hash counts its batches too, in a field that is named like {@link #stagingKey}. */
+  /** The database counts them too, under the key from {@link #createCounterKey}. */
   private int stagedBatchCount;
 
   RecordWriter(RejoinClient client, Options options) {
@@ -85,12 +85,12 @@ public final class RecordWriter {
     limiter = new RateLimiter(options.recordsPerSecond());
   }
 
-  /** Adds a record or, if it has a base, further fields of the previous hash. */
+  /** Adds a record or, if it has a base, further elements of the previous collection. */
   void addPart(Change.Write part) {
     if (part.baseKey() == null) {
       finishRecord();
     } else {
-      stageFields((Change.HashWrite) requireNonNull(lastPart));
+      stageFields((Change.ElementWrite) requireNonNull(lastPart));
     }
     lastPart = part;
   }
@@ -121,17 +121,18 @@ public final class RecordWriter {
     switch (record) {
       case Change.StringWrite string ->
           words.addAll(List.of("DO", 3, "SET", key, string.computeValue(new byte[0])));
-      case Change.HashWrite hash
-          when stagingKey == null && splitFields(hash, Integer.MAX_VALUE).size() == 1 -> {
+      case Change.ElementWrite collection
+          when stagingKey == null && splitFields(collection, Integer.MAX_VALUE).size() == 1 -> {
         words.addAll(List.of("DO", 2, "DEL", key));
-        addFields(words, key, hash.fields());
+        addFields(words, key, collection.type(), collection.elements());
       }
-      case Change.HashWrite hash -> {
-        byte[] source = stageFields(hash);
+      case Change.ElementWrite collection -> {
+        byte[] source = stageFields(collection);
         waitForAllCalls();
         // A forced recovery can lose batches that were acknowledged. The conditions come first.
-        words.addAll(2, List.of("IF", source, "FIELD", source, "EQ", stagedBatchCount));
-        words.addAll(List.of("DO", 3, "HDEL", source, source));
+        words.addAll(
+            2, List.of("IF", createCounterKey(source), "FIELD", "batches", "EQ", stagedBatchCount));
+        words.addAll(List.of("DO", 2, "DEL", createCounterKey(source)));
         words.addAll(List.of("DO", 3, "RENAME", source, key, "DO", 2, "PERSIST", key));
       }
     }
@@ -154,16 +155,19 @@ public final class RecordWriter {
           } else {
             keptCount++;
             if (stagedKey != null) {
-              client.execute(Command.write(encodeWords(List.of("DEL", stagedKey))));
+              client.execute(
+                  Command.write(
+                      encodeWords(List.of("DEL", stagedKey, createCounterKey(stagedKey)))));
             }
           }
         });
   }
 
   /**
-   * Collects a hash that is too large for one request under a temporary key, and returns that key.
+   * Collects a collection that is too large for one request under a temporary key, and returns that
+   * key.
    */
-  private byte[] stageFields(Change.HashWrite part) {
+  private byte[] stageFields(Change.ElementWrite part) {
     for (List<HashField> batch : splitFields(part, MAX_STAGED_FIELD_COUNT)) {
       boolean isFirstBatch = stagingKey == null;
       byte[] key =
@@ -171,10 +175,12 @@ public final class RecordWriter {
       stagingKey = key;
       List<Object> words =
           new ArrayList<>(List.of("RJ.TXN", key, "IF", key, isFirstBatch ? "MISSING" : "EXISTS"));
-      addFields(words, key, batch);
+      addFields(words, key, part.type(), batch);
       stagedBatchCount = isFirstBatch ? 1 : stagedBatchCount + 1;
-      words.addAll(List.of("DO", 4, "HINCRBY", key, key, 1));
-      words.addAll(List.of("DO", 3, "PEXPIRE", key, STAGING_TIME_TO_LIVE.toMillis()));
+      words.addAll(List.of("DO", 4, "HINCRBY", createCounterKey(key), "batches", 1));
+      for (byte[] temporaryKey : List.of(key, createCounterKey(key))) {
+        words.addAll(List.of("DO", 3, "PEXPIRE", temporaryKey, STAGING_TIME_TO_LIVE.toMillis()));
+      }
       submitCall(
           batch.stream().map(HashField::name),
           words,
@@ -245,15 +251,17 @@ public final class RecordWriter {
         .toArray(byte[][]::new);
   }
 
-  private static void addFields(List<Object> words, byte[] key, List<HashField> fields) {
-    words.addAll(List.of("DO", 2 + 2 * fields.size(), "HSET", key));
+  private static void addFields(
+      List<Object> words, byte[] key, String type, List<HashField> fields) {
+    words.addAll(List.of("DO", 3 + 2 * fields.size(), "RJ.LOAD", key, type));
     fields.forEach(field -> words.addAll(List.of(field.name(), field.value())));
   }
 
-  private static List<List<HashField>> splitFields(Change.HashWrite hash, int maxFieldCount) {
+  private static List<List<HashField>> splitFields(
+      Change.ElementWrite collection, int maxFieldCount) {
     List<List<HashField>> batches = new ArrayList<>();
     long batchBytes = MAX_BATCH_BYTES;
-    for (HashField field : hash.fields()) {
+    for (HashField field : collection.elements()) {
       if (batchBytes >= MAX_BATCH_BYTES || batches.getLast().size() == maxFieldCount) {
         batches.add(new ArrayList<>());
         batchBytes = 0;
@@ -272,6 +280,10 @@ public final class RecordWriter {
             .findFirst()
             .orElseThrow();
     return ("rejoindb-import:" + UUID.randomUUID() + "{" + tag + "}").getBytes(UTF_8);
+  }
+
+  private static byte[] createCounterKey(byte[] stagingKey) {
+    return (new String(stagingKey, UTF_8) + ":count").getBytes(UTF_8);
   }
 
   private static boolean isApplied(Reply transactionReply) {

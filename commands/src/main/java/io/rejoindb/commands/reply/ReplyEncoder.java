@@ -129,14 +129,19 @@ public final class ReplyEncoder {
         RespEncoder.writeBulkHeader(out, bulk.length());
         content = new OpenContent(bulk.source(), bulk.length(), true);
       }
-      case Reply.StreamedAggregate aggregate -> {
+      case Reply.Set(List<Reply> elements) -> {
+        Reply.AggregateKind.SET.writeHeader(out, elements.size(), version);
+        beginElements(elements);
+      }
+      case Reply.StreamedAggregate streamed -> {
+        Reply.StreamedAggregate aggregate = streamed.resolvePairs(version);
         aggregate.writeHeader(out, version);
         aggregates.push(new OpenAggregate(aggregate.source(), aggregate.streamedCount()));
         beginElements(aggregate.firstElements());
       }
       case Reply.Pairs pairs -> nextReply = pairs.toArray(version);
       case Reply.PreEncoded encoded -> beginEncoded(encoded.getBytes(version));
-      case Reply.SimpleString _, Reply.SimpleError _, Reply.Verbatim _, Reply.Set _ ->
+      case Reply.SimpleString _, Reply.SimpleError _, Reply.Verbatim _ ->
           beginEncoded(RespEncoder.encodeToBytes(reply, version));
     }
   }

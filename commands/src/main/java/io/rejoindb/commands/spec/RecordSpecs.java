@@ -12,6 +12,7 @@ final class RecordSpecs {
     SpecGroup group = new SpecGroup(GROUP);
     group.addReads(2, "rj.get", "rj.version");
     group.addReads(-2, "rj.range");
+    group.addWrite("rj.load", -5).setValues(ArgumentPositions.from(4, 2));
     group
         .addRead("rj.changes", -3)
         .setDistribution(Distribution.FEED_CURSOR)

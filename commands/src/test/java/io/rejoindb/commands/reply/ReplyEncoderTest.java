@@ -11,6 +11,7 @@ import io.rejoindb.resp.RespEncoder;
 import io.rejoindb.resp.RespVersion;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -21,6 +22,8 @@ class ReplyEncoderTest {
           Reply.integer(Long.MIN_VALUE),
           Reply.bulk(CONTENT, 3, 500),
           Reply.bulk(""),
+          Reply.float64(-2.2250738585072014e-308),
+          Reply.float64(1),
           Reply.NULL_ARRAY,
           Reply.OK,
           Reply.error("ERR " + "e".repeat(100)),
@@ -33,7 +36,14 @@ class ReplyEncoderTest {
     Reply plain = Reply.array(Reply.map(ELEMENTS), Reply.set(ELEMENTS), new Reply.Pairs(ELEMENTS));
     byte[] expected =
         RespEncoder.encodeToBytes(
-            Reply.array(plain, Reply.bulk(CONTENT), Reply.map(ELEMENTS)), version);
+            Reply.array(
+                plain,
+                Reply.bulk(CONTENT),
+                Reply.array(
+                    Stream.of(Reply.AggregateKind.values())
+                        .map(kind -> kind.createReply(ELEMENTS))
+                        .toList())),
+            version);
     ReplyEncoder encoder = new ReplyEncoder();
 
     for (int sliceBytes = ReplyEncoder.MIN_SLICE_BYTES; sliceBytes < 1_000; sliceBytes++) {
@@ -50,12 +60,20 @@ class ReplyEncoderTest {
   }
 
   private static Reply appendStreamedParts(Reply first) {
-    Iterator<Reply> rest = ELEMENTS.listIterator(3);
+
     return Reply.array(
         first,
         new Reply.StreamedBulk(
             CONTENT.length, (out, offset, count) -> out.writeBytes(CONTENT, offset, count)),
-        new Reply.StreamedAggregate(
-            true, ELEMENTS.subList(0, 3), ELEMENTS.size() - 3, _ -> rest.next()));
+        Reply.array(
+            Stream.of(Reply.AggregateKind.values())
+                .map(ReplyEncoderTest::streamElements)
+                .toList()));
+  }
+
+  private static Reply streamElements(Reply.AggregateKind kind) {
+    Iterator<Reply> rest = ELEMENTS.listIterator(3);
+    return new Reply.StreamedAggregate(
+        kind, ELEMENTS.subList(0, 3), ELEMENTS.size() - 3, _ -> rest.next());
   }
 }

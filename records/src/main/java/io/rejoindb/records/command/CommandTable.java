@@ -1,6 +1,9 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.records.handler.Command;
+import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.type.registry.ValueTypes;
 
 /** The handlers of all data commands. */
 public final class CommandTable {
@@ -18,12 +21,7 @@ public final class CommandTable {
 
   private static CommandHandlers createHandlers() {
     CommandHandlers handlers = new CommandHandlers();
-    StringCommands.addHandlers(handlers);
-    StringAssignmentCommands.addHandlers(handlers);
-    CounterCommands.addHandlers(handlers);
-    LcsCommand.addHandlers(handlers);
-    HashCommands.addHandlers(handlers);
-    HashScanCommands.addHandlers(handlers);
+    ValueTypes.getAll().forEach(type -> type.addHandlers(handlers));
     KeyCommands.addHandlers(handlers);
     ExpiryCommands.addHandlers(handlers);
     ScanCommands.addHandlers(handlers);

@@ -3,8 +3,12 @@ package io.rejoindb.records.command;
 import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.records.handler.ExtendedFloat;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.hash.HashType;
+import io.rejoindb.records.type.string.StringReads;
+import io.rejoindb.records.type.string.StringType;
 import io.rejoindb.resp.Reply;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -47,14 +51,18 @@ record Condition(BooleanSupplier predicate) {
   private static boolean testString(
       KeyspaceReader keyspace, byte[] key, Predicate<byte[]> comparison) {
     StoredRecord record = keyspace.findRecord(key);
-    return record != null && record.isString() && comparison.test(record.copyString());
+    return record != null
+        && StringType.INSTANCE.isTypeOf(record)
+        && comparison.test(StringReads.readValue(keyspace, record));
   }
 
   private static boolean testField(
       KeyspaceReader keyspace, byte[] key, byte[] field, Predicate<byte[]> comparison) {
     StoredRecord record = keyspace.findRecord(key);
     byte[] value =
-        record == null || record.isString() ? null : keyspace.openHash(record).getValue(field);
+        HashType.INSTANCE.isTypeOf(record)
+            ? HashType.INSTANCE.createReader(keyspace, record).getValue(field)
+            : null;
     return value != null && comparison.test(value);
   }
 

@@ -2,6 +2,10 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.records.handler.Command;
+import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.handler.ExpiryUnit;
+import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.row.StoredRecord;
@@ -32,7 +36,7 @@ final class ExpiryCommands {
     return (keyspace, arguments) -> {
       Set<String> conditions = parseConditions(arguments);
       long newTime = unit.parseTime(keyspace, arguments, 2);
-      StoredRecord record = keyspace.peekRecord(arguments.getKey());
+      StoredRecord record = keyspace.findRecord(arguments.getKey());
       if (record == null || !areConditionsMet(conditions, record.getExpiryTime(), newTime)) {
         return Replies.ofBoolean(false);
       }
@@ -70,7 +74,7 @@ final class ExpiryCommands {
   }
 
   private static Reply executePersist(KeyspaceWriter keyspace, Arguments arguments) {
-    StoredRecord record = keyspace.peekRecord(arguments.getKey());
+    StoredRecord record = keyspace.findRecord(arguments.getKey());
     if (record == null || record.getExpiryTime() == StoredRecord.NO_EXPIRY) {
       return Replies.ofBoolean(false);
     }
@@ -80,7 +84,7 @@ final class ExpiryCommands {
 
   private static Command.Handler<KeyspaceReader> createTtlHandler(ExpiryUnit unit) {
     return (keyspace, arguments) -> {
-      StoredRecord record = keyspace.peekRecord(arguments.getKey());
+      StoredRecord record = keyspace.findRecord(arguments.getKey());
       if (record == null) {
         return Reply.integer(-2);
       }

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.feed.FeedRequest;
+import io.rejoindb.records.handler.Command;
 import io.rejoindb.resp.HashSlots;
 import java.util.concurrent.TimeUnit;
 

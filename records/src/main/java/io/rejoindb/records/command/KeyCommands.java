@@ -2,18 +2,18 @@ package io.rejoindb.records.command;
 
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.records.keyspace.HashReader;
+import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.RecordCopies;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
 import java.util.Set;
 
 /** The commands on keys of any type. */
 final class KeyCommands {
-  private static final int SAMPLED_FIELD_COUNT = 16;
 
   private KeyCommands() {}
 
@@ -36,21 +36,23 @@ final class KeyCommands {
   private static Reply executeExists(KeyspaceReader keyspace, Arguments arguments) {
     int count = 0;
     for (int index = 1; index < arguments.getCount(); index++) {
-      count += keyspace.peekRecord(arguments.getBytes(index)) == null ? 0 : 1;
+      count += keyspace.findRecord(arguments.getBytes(index)) == null ? 0 : 1;
     }
     return Reply.integer(count);
   }
 
   private static Reply executeType(KeyspaceReader keyspace, Arguments arguments) {
-    StoredRecord record = keyspace.peekRecord(arguments.getKey());
-    return Reply.simpleString(record == null ? "none" : record.getTypeName());
+    StoredRecord record = keyspace.findRecord(arguments.getKey());
+    return Reply.simpleString(record == null ? "none" : ValueTypes.getType(record).getName());
   }
 
   private static Reply executeDbsize(KeyspaceReader keyspace, Arguments arguments) {
     return Reply.integer(keyspace.getKeyCount());
   }
 
-  /** Replies the uncompressed size of a record; for a large hash, an estimate from a sample. */
+  /**
+   * Replies the uncompressed size of a record; for a large collection, an estimate from a sample.
+   */
   private static Reply executeMemoryUsage(KeyspaceReader keyspace, Arguments arguments) {
     if (!arguments.getKeyword(1).equals("USAGE")) {
       throw new CommandException(
@@ -60,27 +62,18 @@ final class KeyCommands {
     if (arguments.getCount() != 3 && !hasSamples) {
       throw Arguments.createSyntaxError();
     }
-    StoredRecord record = keyspace.peekRecord(arguments.getBytes(2));
+    StoredRecord record = keyspace.findRecord(arguments.getBytes(2));
     if (record == null) {
       return Reply.NULL;
     }
-    long valueBytes = record.getLength();
-    if (!record.isString()) {
-      HashReader hash = keyspace.openHash(record);
-      double meanFieldBytes =
-          hash.readPage(0, SAMPLED_FIELD_COUNT, ScanOptions.MAX_PAGE_BYTES).fields().stream()
-              .mapToInt(field -> field.name().length + field.value().length)
-              .average()
-              .orElse(0);
-      valueBytes = Math.round(meanFieldBytes * hash.getFieldCount());
-    }
+    long valueBytes = ValueTypes.getType(record).estimateValueBytes(keyspace, record);
     return Reply.integer(record.getKey().length + valueBytes);
   }
 
   private static Reply executeDel(KeyspaceWriter keyspace, Arguments arguments) {
     int count = 0;
     for (int index = 1; index < arguments.getCount(); index++) {
-      count += keyspace.deleteRecord(keyspace.peekRecord(arguments.getBytes(index))) ? 1 : 0;
+      count += keyspace.deleteRecord(keyspace.findRecord(arguments.getBytes(index))) ? 1 : 0;
     }
     return Reply.integer(count);
   }
@@ -89,23 +82,23 @@ final class KeyCommands {
     StoredRecord source = requireSource(keyspace, arguments);
     byte[] targetKey = arguments.getBytes(2);
     if (!Arrays.equals(arguments.getKey(), targetKey)) {
-      keyspace.deleteRecord(keyspace.peekRecord(targetKey));
-      RecordCopies.moveRecord(keyspace, source, targetKey);
+      keyspace.deleteRecord(keyspace.findRecord(targetKey));
+      keyspace.renameRecord(source, targetKey);
     }
     return Reply.OK;
   }
 
   private static Reply executeRenamenx(KeyspaceWriter keyspace, Arguments arguments) {
     StoredRecord source = requireSource(keyspace, arguments);
-    boolean isFree = keyspace.peekRecord(arguments.getBytes(2)) == null;
+    boolean isFree = keyspace.findRecord(arguments.getBytes(2)) == null;
     if (isFree) {
-      RecordCopies.moveRecord(keyspace, source, arguments.getBytes(2));
+      keyspace.renameRecord(source, arguments.getBytes(2));
     }
     return Replies.ofBoolean(isFree);
   }
 
   private static StoredRecord requireSource(KeyspaceWriter keyspace, Arguments arguments) {
-    StoredRecord source = keyspace.peekRecord(arguments.getKey());
+    StoredRecord source = keyspace.findRecord(arguments.getKey());
     if (source == null) {
       throw new CommandException("ERR no such key");
     }
@@ -129,13 +122,13 @@ final class KeyCommands {
     if (Arrays.equals(arguments.getKey(), targetKey)) {
       throw new CommandException("ERR source and destination objects are the same");
     }
-    StoredRecord source = keyspace.peekRecord(arguments.getKey());
-    StoredRecord target = keyspace.peekRecord(targetKey);
+    StoredRecord source = keyspace.findRecord(arguments.getKey());
+    StoredRecord target = keyspace.findRecord(targetKey);
     if (source == null || (target != null && !canReplace)) {
       return Replies.ofBoolean(false);
     }
     keyspace.deleteRecord(target);
-    RecordCopies.copyRecord(keyspace, source, targetKey);
+    ValueTypes.getType(source).copyRecord(keyspace, source, targetKey);
     return Replies.ofBoolean(true);
   }
 

@@ -5,22 +5,31 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.records.keyspace.HashReplies;
+import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.handler.ScanOptions;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordCursor;
-import io.rejoindb.records.keyspace.ValueReplies;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.ValueType;
+import io.rejoindb.records.type.collection.CollectionEditor;
+import io.rejoindb.records.type.collection.CollectionType;
+import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** {@code RJ.GET}, {@code RJ.VERSION} and {@code RJ.RANGE}: reads that show versions. */
+/**
+ * {@code RJ.GET}, {@code RJ.VERSION}, {@code RJ.RANGE} and {@code RJ.LOAD}: records of any type.
+ */
 final class RecordCommands {
   private static final long DEFAULT_PAGE_SIZE = 100;
   private static final long MAX_PAGE_SIZE = 1000;
@@ -31,18 +40,39 @@ final class RecordCommands {
     handlers
         .addRead("rj.get", RecordCommands::executeGet)
         .addRead("rj.version", RecordCommands::executeVersion)
-        .addRead("rj.range", RecordCommands::executeRange);
+        .addRead("rj.range", RecordCommands::executeRange)
+        .addWrite("rj.load", RecordCommands::executeLoad);
   }
 
   private static Reply executeGet(KeyspaceReader keyspace, Arguments arguments) {
-    StoredRecord record = keyspace.peekRecord(arguments.getKey());
+    StoredRecord record = keyspace.findRecord(arguments.getKey());
     return record == null
         ? Reply.NULL
-        : Reply.array(Reply.integer(record.getVersion()), readValue(keyspace, record));
+        : Reply.array(
+            Reply.integer(record.getVersion()),
+            ValueTypes.getType(record).readValue(keyspace, record));
   }
 
   private static Reply executeVersion(KeyspaceReader keyspace, Arguments arguments) {
     return Reply.integer(keyspace.getVersion(arguments.getKey()));
+  }
+
+  private static Reply executeLoad(KeyspaceWriter keyspace, Arguments arguments) {
+    arguments.checkPairs(3);
+    CollectionType type =
+        ValueTypes.findCollectionType(arguments.getText(2).toLowerCase(Locale.ROOT));
+    if (type == null) {
+      throw new CommandException("ERR unknown collection type '" + arguments.getText(2) + "'");
+    }
+    CollectionEditor editor = type.openEditor(keyspace, arguments.getKey());
+    for (int index = 3; index < arguments.getCount(); index += 2) {
+      HashField element =
+          type.parseElement(
+              new HashField(arguments.getBytes(index), arguments.getBytes(index + 1)));
+      editor.putElement(element.name(), element.value());
+    }
+    editor.save();
+    return Reply.integer(editor.getElementCount());
   }
 
   private static Reply executeRange(KeyspaceReader keyspace, Arguments arguments) {
@@ -91,17 +121,15 @@ final class RecordCommands {
         keyspace.countReadBytes(key.length + 2L * ReplySizes.ELEMENT_OVERHEAD_BYTES);
         lastKey = Reply.bulk(key);
         long startBytes = keyspace.getReadBytes();
-        Reply value = readValue(keyspace, record);
+        ValueType type = ValueTypes.getType(record);
+        Reply value = type.readValue(keyspace, record);
         rows.add(Reply.array(lastKey, Reply.integer(record.getVersion()), value));
         pageBytes += ReplySizes.ELEMENT_OVERHEAD_BYTES + key.length;
-        if (record.isString() || record.isSmallHash()) {
-          pageBytes += record.getLength();
-        } else if (value instanceof Reply.StreamedAggregate) {
-          pageBytes +=
-              keyspace.openHash(record).measureReplyBytes(ScanOptions.MAX_PAGE_BYTES - pageBytes);
-        } else {
-          pageBytes += keyspace.getReadBytes() - startBytes;
-        }
+        boolean isCounted = record.getLayout().hasElementRows() && !isStreamed(value);
+        pageBytes +=
+            isCounted
+                ? keyspace.getReadBytes() - startBytes
+                : type.measureReplyBytes(keyspace, record, ScanOptions.MAX_PAGE_BYTES - pageBytes);
         // RocksDB loads a row's value when the cursor reaches it, so a page of large values does
         // not look ahead for the end of the range.
         if (pageBytes >= ScanOptions.MAX_PAGE_BYTES) {
@@ -112,14 +140,10 @@ final class RecordCommands {
     return Reply.array(Reply.NULL, Reply.array(rows));
   }
 
-  private static Reply readValue(KeyspaceReader keyspace, StoredRecord record) {
-    if (record.isSmallHash()) {
-      keyspace.countReadBytes(record.getLength() + record.getLength() / 4L);
-      return record.encodeSmallHash();
-    }
-    return record.isString()
-        ? ValueReplies.readString(keyspace, record)
-        : HashReplies.listFields(keyspace, record, HashReplies.Content.NAMES_AND_VALUES);
+  private static boolean isStreamed(Reply value) {
+    return value instanceof Reply.StreamedAggregate
+        || (value instanceof Reply.Array(List<Reply> typeAndElements)
+            && isStreamed(typeAndElements.getLast()));
   }
 
   /** Returns the rows of the keys that start with {@code prefix}; null unless it holds a tag. */

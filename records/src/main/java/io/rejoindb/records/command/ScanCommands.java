@@ -1,11 +1,16 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.commands.syntax.Arguments;
-import io.rejoindb.records.keyspace.KeyListReader;
+import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.handler.GlobPattern;
+import io.rejoindb.records.handler.Replies;
+import io.rejoindb.records.handler.ScanOptions;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.RecordCursor;
+import io.rejoindb.records.reply.KeyListReader;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowFamily;
@@ -37,7 +42,7 @@ final class ScanCommands {
   }
 
   private static Reply executeScan(KeyspaceReader keyspace, Arguments arguments) {
-    ScanOptions options = ScanOptions.parse(arguments, false);
+    ScanOptions options = ScanOptions.parse(arguments, 1, null);
     RowRange range =
         findCandidates(options.pattern()).startAt(CURSORS.findStart(keyspace, options.cursor()));
     List<Reply> keys = new ArrayList<>();
@@ -61,7 +66,8 @@ final class ScanCommands {
         visitedCount++;
         byte[] key = record.getKey();
         if (options.pattern().matches(keyspace, key)
-            && (options.typeName() == null || options.typeName().equals(record.getTypeName()))) {
+            && (options.typeName() == null
+                || options.typeName().equals(ValueTypes.getType(record).getName()))) {
           keyspace.countReadBytes(key.length);
           pageBytes += key.length;
           keys.add(Reply.bulk(key));

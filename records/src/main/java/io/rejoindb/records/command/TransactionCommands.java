@@ -6,6 +6,8 @@ import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.TokenResult;

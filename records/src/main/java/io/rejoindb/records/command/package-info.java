@@ -1,2 +1,2 @@
-/** The data commands: their table, the parsing of their arguments, and their replies. */
+/** The table of all commands, and the handlers of those that work with records of any type. */
 package io.rejoindb.records.command;

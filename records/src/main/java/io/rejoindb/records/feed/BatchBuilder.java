@@ -9,7 +9,6 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.EntryQuery;
-import io.rejoindb.records.keyspace.ChangeDecoder;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.keyspace.Timeline;

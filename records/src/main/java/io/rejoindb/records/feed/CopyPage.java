@@ -3,13 +3,13 @@ package io.rejoindb.records.feed;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.records.keyspace.ChangeDecoder;
-import io.rejoindb.records.keyspace.HashReader;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.ValueType;
+import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;
@@ -59,31 +59,19 @@ record CopyPage(
     try (RecordCursor records = keyspace.openCursor(rows, ScanOrder.ASCENDING)) {
       for (StoredRecord header; (header = records.readNextStoredHeader()) != null; ) {
         if (keyspace.getReadBytes() >= PAGE_BYTES) {
-          return new CopyPosition(header.rowKey(), 0);
+          return CopyPosition.ofRecord(header.rowKey());
         }
         StoredRecord record = records.readBody(header);
         byte[] key = record.getKey();
         keyspace.countReadBytes(
             (long) ChangeDecoder.CHANGE_OVERHEAD_BYTES + key.length + record.row().length);
-        if (record.isString()) {
-          byte[] value = keyspace.readRange(record, 0, record.getLength());
-          writes.add(
-              Change.StringWrite.ofValue(key, record.getVersion(), record.getExpiryTime(), value));
-          continue;
-        }
-        long fieldCursor = record.rowKey().equals(start.recordKey()) ? start.fieldCursor() : 0;
-        HashReader.Page page =
-            keyspace.openHash(record).readPage(fieldCursor, Long.MAX_VALUE, PAGE_BYTES);
-        writes.add(
-            new Change.HashWrite(
-                key,
-                record.getVersion(),
-                record.getExpiryTime(),
-                fieldCursor == 0 ? null : key,
-                page.fields(),
-                List.of()));
-        if (page.nextCursor() != 0) {
-          return new CopyPosition(record.rowKey(), page.nextCursor());
+        byte[] position =
+            record.rowKey().equals(start.recordKey()) ? start.elementPosition() : new byte[0];
+        ValueType.Part part =
+            ValueTypes.getType(record).readPart(keyspace, record, position, PAGE_BYTES);
+        writes.add(part.write());
+        if (part.nextPosition() != null) {
+          return new CopyPosition(record.rowKey(), part.nextPosition());
         }
       }
     }

@@ -11,6 +11,7 @@ import io.rejoindb.platform.disk.Checksums;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.state.OwnershipRows;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ public final class FeedCursorCodec {
 
   /** Suffices for a group that owns every other slot. */
   private static final int MAX_TEXT_LENGTH = 128 << 10;
+
+  private static final long NAME_FOLLOWS = -1;
 
   private FeedCursorCodec() {}
 
@@ -73,10 +76,30 @@ public final class FeedCursorCodec {
             stream.copy(),
             (_, copy) -> {
               out.writeBytes(copy.recordKey().bytes());
-              out.writeLong(copy.fieldCursor());
+              writeElementPosition(out, copy.elementPosition());
             });
       }
     }
+  }
+
+  /** A checksum, or its absence, keeps the encoding that builds without ordered elements read. */
+  private static void writeElementPosition(Encoder out, byte[] position) {
+    if (position.length == 0 || position.length == Integer.BYTES) {
+      out.writeLong(new BigInteger(1, position).longValue());
+    } else {
+      out.writeLong(NAME_FOLLOWS);
+      out.writeBytes(position);
+    }
+  }
+
+  private static byte[] readElementPosition(Decoder in) {
+    long checksum = in.readLong();
+    if (checksum == NAME_FOLLOWS) {
+      return in.readBytes();
+    }
+    return checksum == 0
+        ? new byte[0]
+        : ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum).array();
   }
 
   private static FeedCursor readCursor(Decoder in) {
@@ -99,6 +122,7 @@ public final class FeedCursorCodec {
                 : new EntryMark(in.readLong(), in.readLong()),
             ValueCodec.readPosition(in),
             new SlotSet(in.readList(OwnershipRows::decodeRange)),
-            in.readNullable(_ -> new CopyPosition(new RowKey(in.readBytes()), in.readLong())));
+            in.readNullable(
+                _ -> new CopyPosition(new RowKey(in.readBytes()), readElementPosition(in))));
   }
 }

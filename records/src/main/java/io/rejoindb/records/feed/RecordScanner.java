@@ -17,8 +17,8 @@ public final class RecordScanner {
   private RecordScanner() {}
 
   /**
-   * Visits each record of {@code slots} whose key starts with {@code prefix}. A large hash comes in
-   * consecutive parts.
+   * Visits each record of {@code slots} whose key starts with {@code prefix}. A large collection
+   * comes in consecutive parts.
    */
   public static void scanRecords(
       RowView snapshot, SlotSet slots, byte[] prefix, Consumer<Change.Write> visitor) {
@@ -30,7 +30,7 @@ public final class RecordScanner {
             ReplyResources.NO_LIMIT);
     slots.toBits().stream()
         .forEach(slot -> {
-          CopyPosition position = new CopyPosition(RowKeys.forRecord(slot, prefix), 0);
+          CopyPosition position = CopyPosition.ofRecord(RowKeys.forRecord(slot, prefix));
           while (position != null) {
             CopyPage page =
                 CopyPage.readPage(snapshot, SlotSet.ofRange(slot, slot), position, memory);

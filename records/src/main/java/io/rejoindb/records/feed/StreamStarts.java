@@ -12,7 +12,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.records.keyspace.ChangeDecoder.DecodedEntry;
+import io.rejoindb.records.feed.ChangeDecoder.DecodedEntry;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;

@@ -127,7 +127,7 @@ public final class ChunkWriter {
   }
 
   /** Stores {@code content}, without writing a chunk if it has been staged. */
-  ChunkedValue writeValue(int slot, byte[] content) {
+  public ChunkedValue writeValue(int slot, byte[] content) {
     ChunkedValue staged = takeStagedValue(slot, content);
     ChunkedValue value = staged != null ? staged : writeRange(allocateValue(slot, 0), 0, content);
     if (forkState != null) {
@@ -192,7 +192,7 @@ public final class ChunkWriter {
   }
 
   /** Overwrites or extends {@code value}, fills a gap with zeros, and returns the new reference. */
-  ChunkedValue writeRange(ChunkedValue value, int offset, byte[] part) {
+  public ChunkedValue writeRange(ChunkedValue value, int offset, byte[] part) {
     int endOffset = offset + part.length;
     ChunkedValue result =
         new ChunkedValue(
@@ -213,7 +213,7 @@ public final class ChunkWriter {
     return result;
   }
 
-  void deleteValue(ChunkedValue value) {
+  public void deleteValue(ChunkedValue value) {
     if (forkState != null && forkState.writtenIds.remove(value.id())) {
       forkState.replacedBytes += value.length();
     }

@@ -43,7 +43,7 @@ final class ForkWriter extends KeyspaceWriter {
 
   /** A streamed reply looks its records up after the merge, so their expiry times are read now. */
   @Override
-  RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
+  public RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
     for (RowRange range : ranges) {
       if (range.start().bytes()[0] == RowFamily.RECORD.getPrefix()) {
         readExpiryTimes(range);

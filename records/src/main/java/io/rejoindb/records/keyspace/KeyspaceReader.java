@@ -19,8 +19,8 @@ import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
 import io.rejoindb.store.SnapshotPin;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -203,67 +203,15 @@ public class KeyspaceReader {
     return getMetadata().keyCount;
   }
 
-  /** Returns the record of {@code key}, or null if there is none. */
+  /** Returns the record of {@code key}, or null if there is none. Its size is not counted. */
   public final @Nullable StoredRecord findRecord(byte[] key) {
-    StoredRecord record = findRecordToReplace(getRecordKey(key));
-    if (record == null) {
-      return null;
-    }
-    countReadBytes(record.row().length);
-    return loadChunks(record);
-  }
-
-  /** Like {@link #findRecord}, for a caller that needs no value: it is not loaded or counted. */
-  public final @Nullable StoredRecord peekRecord(byte[] key) {
     return findRecordToReplace(getRecordKey(key));
   }
 
   /** Returns the version of {@code key}, or 0 if it does not exist. */
   public final long getVersion(byte[] key) {
-    StoredRecord record = peekRecord(key);
+    StoredRecord record = findRecord(key);
     return record == null ? 0 : record.getVersion();
-  }
-
-  /** Returns the string at {@code key} or null, and throws if the key holds a hash. */
-  public final @Nullable StoredRecord findString(byte[] key) {
-    return checkType(findRecord(key), true);
-  }
-
-  /** Like {@link #findString}, without the value, of which {@link #readRange} returns parts. */
-  public final @Nullable StoredRecord peekString(byte[] key) {
-    return checkType(peekRecord(key), true);
-  }
-
-  /** Returns the record of the hash at {@code key} or null, and throws if it holds a string. */
-  public final @Nullable StoredRecord findHash(byte[] key) {
-    StoredRecord record = checkType(peekRecord(key), false);
-    countReadBytes(record == null ? 0 : record.row().length);
-    return record;
-  }
-
-  /** Returns a non-empty range within the value of {@code string}. */
-  public final byte[] readRange(StoredRecord string, int offset, int length) {
-    countReadBytes(length);
-    int rowOffset = StoredRecord.HEADER_SIZE + offset;
-    return string.isChunked()
-        ? string.getChunkedValue().readRange(rows, offset, length)
-        : Arrays.copyOfRange(string.row(), rowOffset, rowOffset + length);
-  }
-
-  /** Returns whether the value of {@code string} is {@code expected}. */
-  public final boolean hasValue(StoredRecord string, byte[] expected) {
-    return string.getLength() == expected.length
-        && Arrays.equals(readRange(string, 0, expected.length), expected);
-  }
-
-  /** Returns the hash at {@code key}, empty if there is none, and throws if it is a string. */
-  public final HashReader openHash(byte[] key) {
-    return openHash(findHash(key));
-  }
-
-  /** Returns the fields of {@code record}, which is a hash or null. */
-  public final HashReader openHash(@Nullable StoredRecord record) {
-    return new HashReader(this, record);
   }
 
   /** Starts a scan of the records in {@code range}, without those that a move hides. */
@@ -284,7 +232,7 @@ public class KeyspaceReader {
     return new RecordCursor(this, new ConcatenatedCursor(rows, parts, order));
   }
 
-  final RowReader getRows() {
+  public final RowReader getRows() {
     return rows;
   }
 
@@ -296,7 +244,7 @@ public class KeyspaceReader {
   }
 
   /** Returns whether the reply may hold {@code bytes} more, instead of streaming them. */
-  boolean canInline(long bytes) {
+  public boolean canInline(long bytes) {
     return resources == null
         || isStreamingDisabled
         || (resources.getHeldBytes() + bytes <= MAX_INLINE_BYTES
@@ -304,12 +252,12 @@ public class KeyspaceReader {
   }
 
   /** See {@link io.rejoindb.store.overlay.RowOverlay#tryCountCopy}. */
-  boolean tryCountCopy(RowKey key, int length) {
+  public boolean tryCountCopy(RowKey key, int length) {
     return false;
   }
 
   /** Returns whether an aggregate whose elements have {@code aggregateBytes} may hold another. */
-  final boolean canInlineElement(long aggregateBytes) {
+  public final boolean canInlineElement(long aggregateBytes) {
     // Streaming the rest of a small aggregate would take more memory than its elements do.
     return canInline(0)
         || (aggregateBytes < STREAMED_PART_BYTES
@@ -319,7 +267,7 @@ public class KeyspaceReader {
   }
 
   /** Returns the present rows of {@code ranges}, to stream about {@code estimatedBytes} from. */
-  RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
+  public RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
     SnapshotPin pin = requireNonNull(resources).getOrCreatePin();
     pin.beginPart();
     RowReader pinnedRows = rows.pinRows(ranges, pin);
@@ -332,6 +280,23 @@ public class KeyspaceReader {
     return pinnedRows;
   }
 
+  /** Returns a source of the elements that {@code reader} reads from the present {@code ranges}. */
+  public final Reply.ElementSource pinElements(
+      List<RowRange> ranges, Function<KeyspaceReader, Reply> reader, Runnable onSuspend) {
+    return new PinnedKeyspace(pinRows(ranges, 0), getMetadata().clockMillis)
+        .createSource(reader, onSuspend);
+  }
+
+  /**
+   * Throws if a lookup of one of {@code keys} would, since a reply that is being streamed cannot.
+   */
+  public final void checkStreamedKeys(List<byte[]> keys) {
+    checkExpiriesAreLogged();
+    if (time.isUncertain()) {
+      keys.forEach(this::findRecord);
+    }
+  }
+
   /** Throws an {@link UnloggedExpiryException} if the lookup of any key would. */
   void checkExpiriesAreLogged() {
     RowKey start = RowKeys.forExpiry(getMetadata().clockMillis + 1, new byte[0]);
@@ -341,13 +306,6 @@ public class KeyspaceReader {
         var _ = hasPassed(RowKeys.getExpiryTime(expiries.getKey()));
       }
     }
-  }
-
-  /** Returns {@code record} with its value, if that is in chunks. */
-  final StoredRecord loadChunks(StoredRecord record) {
-    return record.isChunked()
-        ? new StoredRecord(record.rowKey(), record.row(), readRange(record, 0, record.getLength()))
-        : record;
   }
 
   KeyspaceMetadata getMetadata() {
@@ -363,7 +321,7 @@ public class KeyspaceReader {
   /** Called with the expiry time of each record that was found live. */
   void recordLiveExpiry(long expiryTime) {}
 
-  final @Nullable StoredRecord findRecordToReplace(RowKey rowKey) {
+  private @Nullable StoredRecord findRecordToReplace(RowKey rowKey) {
     byte[] row = rows.getValue(rowKey);
     if (row == null) {
       return null;
@@ -378,7 +336,7 @@ public class KeyspaceReader {
     return record;
   }
 
-  final boolean isExpired(StoredRecord record) {
+  public final boolean isExpired(StoredRecord record) {
     long expiryTime = record.getExpiryTime();
     if (expiryTime == StoredRecord.NO_EXPIRY) {
       return false;
@@ -405,13 +363,5 @@ public class KeyspaceReader {
     }
     recordLiveExpiry(expiryTime);
     return false;
-  }
-
-  static @Nullable StoredRecord checkType(@Nullable StoredRecord record, boolean isString) {
-    if (record != null && record.isString() != isString) {
-      throw new CommandException(
-          "WRONGTYPE Operation against a key holding the wrong kind of value");
-    }
-    return record;
   }
 }

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.row.Encoding;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
@@ -280,7 +281,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Counts data that the request is about to store, and throws if it would write too much. */
   public void countWrittenBytes(int length) {
     requestStartBytes -= length;
-    checkWrittenBytes();
+    checkRoomFor(0);
   }
 
   /** Returns whether requests run only to find the rows that they read. */
@@ -304,10 +305,26 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     return creationLog;
   }
 
-  /** Opens the hash at {@code key}, empty if there is none, and throws if it is a string. */
-  public HashEditor editHash(byte[] key) {
-    RowKey rowKey = RowKeys.forRecord(key);
-    return new HashEditor(this, rowKey, checkType(findRecordToReplace(rowKey), false));
+  /** Moves {@code source} to {@code key}, which is in the same slot and has no record. */
+  public void renameRecord(StoredRecord source, byte[] key) {
+    if (source.hasValueId()) {
+      overlay.addAnnotation(
+          new EntryAnnotation(EntryAnnotation.Kind.RENAMED, source.getValueId(), source.getKey()));
+    }
+    deleteRecordRow(source);
+    putRecordRow(
+        RowKeys.forRecord(key),
+        null,
+        source.getEncoding(),
+        source.getExpiryTime(),
+        source.copyBody());
+  }
+
+  /** Deletes the rows of the value of {@code record}, if any, which is about to be replaced. */
+  public void deleteDependentRows(@Nullable StoredRecord record) {
+    if (record != null) {
+      DependentRows.deleteRows(this, record);
+    }
   }
 
   /** Sets or removes the expiry time. A time in the past deletes the record. */
@@ -339,6 +356,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       overlay.deleteFamily(RowFamily.RECORD);
       overlay.deleteFamily(RowFamily.FIELD);
       overlay.deleteFamily(RowFamily.CHUNKED_FIELD);
+      overlay.deleteFamily(RowFamily.RANK_NODE);
       overlay.deleteFamily(RowFamily.EXPIRY);
       chunks.deleteAllValues();
       metadata.keyCount = 0;
@@ -372,7 +390,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   }
 
   @Override
-  boolean tryCountCopy(RowKey key, int length) {
+  public boolean tryCountCopy(RowKey key, int length) {
     return overlay.tryCountCopy(key, length);
   }
 
@@ -384,18 +402,21 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     return metadata.keyCount > 0;
   }
 
-  long allocateVersion() {
-    return metadata.allocateVersion();
+  /** Returns the id of a collection that the current request creates. */
+  public long allocateValueId() {
+    long id = metadata.allocateVersion();
+    overlay.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.CREATED, id));
+    return id;
   }
 
-  void putRecordRow(
+  public void putRecordRow(
       RowKey rowKey, @Nullable StoredRecord current, byte encoding, long expiryTime, byte[] body) {
     forks.recordChange(
         rowKey,
         current == null
             || current.getExpiryTime() != expiryTime
-            || current.isString() != StoredRecord.isStringEncoding(encoding));
-    long version = allocateVersion();
+            || current.getTypeId() != Encoding.decode(encoding).typeId());
+    long version = metadata.allocateVersion();
     if (current == null) {
       metadata.keyCount++;
       creationLog.recordCreation(rowKey);
@@ -405,7 +426,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     putRow(rowKey, StoredRecord.encodeRow(encoding, version, expiryTime, body));
   }
 
-  void deleteRecordRow(StoredRecord record) {
+  public void deleteRecordRow(StoredRecord record) {
     forks.recordChange(record.rowKey(), true);
     metadata.keyCount--;
     expiryIndex.updateRow(record.rowKey(), record.getExpiryTime(), StoredRecord.NO_EXPIRY);
@@ -417,14 +438,14 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     deleteRow(record.rowKey());
   }
 
-  void putRow(RowKey key, byte[] value) {
+  public void putRow(RowKey key, byte[] value) {
     overlay.putRow(key, value);
-    checkWrittenBytes();
+    checkRoomFor(0);
   }
 
-  void deleteRow(RowKey key) {
+  public void deleteRow(RowKey key) {
     overlay.deleteRow(key);
-    checkWrittenBytes();
+    checkRoomFor(0);
   }
 
   /** Returns how many more bytes the current request may write. */
@@ -434,13 +455,14 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
         : Long.MAX_VALUE;
   }
 
-  private void checkWrittenBytes() {
-    if (getRemainingWriteBytes() < 0) {
+  /** Throws if the current request may not write {@code byteCount} more bytes. */
+  public void checkRoomFor(long byteCount) {
+    if (getRemainingWriteBytes() < byteCount) {
       throw RecordLimits.createWriteLimitError();
     }
   }
 
-  boolean isInPast(long expiryTime) {
+  public boolean isInPast(long expiryTime) {
     return expiryTime != StoredRecord.NO_EXPIRY && expiryTime <= metadata.clockMillis;
   }
 }

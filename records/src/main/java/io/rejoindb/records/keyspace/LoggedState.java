@@ -20,6 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class LoggedState {
   private LoggedState() {}
 
+  /** Returns the logged clock in a value of the row {@link RowKeys#METADATA}. */
+  public static long decodeClockMillis(byte @Nullable [] row) {
+    return KeyspaceMetadata.decode(row).clockMillis;
+  }
+
+  /** Returns the entry's mark in a value of the row {@link RowKeys#METADATA}. */
+  public static EntryMark decodeMark(byte @Nullable [] row) {
+    return KeyspaceMetadata.decode(row).mark;
+  }
+
   public static long readClockMillis(RowReader rows) {
     return KeyspaceMetadata.read(rows).clockMillis;
   }

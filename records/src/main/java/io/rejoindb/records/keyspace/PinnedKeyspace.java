@@ -5,6 +5,7 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import java.util.List;
+import java.util.function.Function;
 
 /** The rows and the clock as a command saw them, from which the rest of its reply is read. */
 final class PinnedKeyspace extends KeyspaceReader {
@@ -20,18 +21,18 @@ final class PinnedKeyspace extends KeyspaceReader {
   }
 
   /** Returns a source of the elements that {@code reader} has not read yet. */
-  Reply.ElementSource createSource(ElementReader reader) {
+  Reply.ElementSource createSource(Function<KeyspaceReader, Reply> reader, Runnable onSuspend) {
     return new Reply.ElementSource() {
       @Override
       public Reply readElement(int roomBytes) {
         beginRequest(null);
         sliceRoomBytes = roomBytes;
-        return reader.readElement(PinnedKeyspace.this);
+        return reader.apply(PinnedKeyspace.this);
       }
 
       @Override
       public void suspend() {
-        reader.suspend();
+        onSuspend.run();
       }
     };
   }
@@ -42,12 +43,12 @@ final class PinnedKeyspace extends KeyspaceReader {
   }
 
   @Override
-  boolean canInline(long bytes) {
+  public boolean canInline(long bytes) {
     return bytes <= Math.max(sliceRoomBytes, MIN_INLINE_BYTES);
   }
 
   @Override
-  RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
+  public RowReader pinRows(List<RowRange> ranges, long estimatedBytes) {
     return getRows();
   }
 }

@@ -35,7 +35,7 @@ public final class RecordCursor implements AutoCloseable {
     return keyspace.isExpired(header);
   }
 
-  /** Returns the record of the last {@code header}, like {@link KeyspaceReader#peekRecord}. */
+  /** Returns the record of the last {@code header}, like {@link KeyspaceReader#findRecord}. */
   public StoredRecord readBody(StoredRecord header) {
     return new StoredRecord(header.rowKey(), rows.getValue());
   }

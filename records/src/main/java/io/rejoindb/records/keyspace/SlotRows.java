@@ -21,8 +21,8 @@ import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state that belongs to a set of slots. Records, fields and chunks are contiguous and are
- * copied unchanged, since ids need to be unique only within a slot. Expiry rows follow from the
+ * The state that belongs to a set of slots. Records and the rows of their values are contiguous and
+ * are copied unchanged, since ids need to be unique only within a slot. Expiry rows follow from the
  * records. The key count includes only owned slots. Token results are selected from the rows of
  * {@link RowFamily#TOKEN}, and age out at the source.
  */
@@ -34,7 +34,12 @@ public final class SlotRows {
   public static final RowKey END_KEY = new RowKey(new byte[] {(byte) 0xff});
 
   private static final List<RowFamily> FAMILIES =
-      List.of(RowFamily.CHUNK, RowFamily.CHUNKED_FIELD, RowFamily.FIELD, RowFamily.RECORD);
+      List.of(
+          RowFamily.CHUNK,
+          RowFamily.CHUNKED_FIELD,
+          RowFamily.FIELD,
+          RowFamily.RANK_NODE,
+          RowFamily.RECORD);
 
   private SlotRows() {}
 

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.CollectionHeader;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
@@ -188,15 +190,20 @@ public final class SlotSizes {
   }
 
   private static long estimateExternalBytes(RowReader rows, StoredRecord record) {
-    if (record.getEncoding() != StoredRecord.LARGE_HASH) {
+    if (!record.getLayout().hasElementRows()) {
       return record.isChunked() ? record.getLength() : 0;
     }
-    try (RowCursor fields =
-        rows.openCursor(RowRange.ofPrefix(record.getFieldPrefix()), ScanOrder.ASCENDING)) {
-      int fieldBytes =
-          fields.advance() ? fields.getKey().bytes().length + fields.getValue().length : 0;
-      return record.getLargeHashFieldCount() * fieldBytes
-          + (long) record.getLargeHashChunkCount() * ChunkedValue.CHUNK_BYTES;
+    CollectionHeader header = record.getCollectionHeader();
+    try (RowCursor elements =
+        rows.openCursor(record.getElementKeys().getRange(RowFamily.FIELD), ScanOrder.ASCENDING)) {
+      int keyBytes = elements.advance() ? elements.getKey().bytes().length : 0;
+      // A rank tree has about one more copy of each key.
+      long elementBytes =
+          keyBytes == 0
+              ? 0
+              : (header.hasRankTree() ? 2L : 1L) * keyBytes + elements.getValueLength();
+      return header.elementCount() * elementBytes
+          + (long) header.chunkCount() * ChunkedValue.CHUNK_BYTES;
     }
   }
 }

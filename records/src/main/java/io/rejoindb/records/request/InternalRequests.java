@@ -2,7 +2,7 @@ package io.rejoindb.records.request;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.rejoindb.records.command.Command;
+import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.records.command.Command;
+import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.Reply;

@@ -90,7 +90,7 @@ public final class WatchSet {
    */
   synchronized boolean hasChanged(KeyspaceWriter keyspace) {
     if (keyspace.isDryRun()) {
-      keys.values().forEach(watched -> keyspace.peekRecord(watched.key));
+      keys.values().forEach(watched -> keyspace.findRecord(watched.key));
       return false;
     }
     CreationLog currentLog = keyspace.getCreationLog();

@@ -24,7 +24,7 @@ public final class BigEndian {
     LONG.set(bytes, offset, value);
   }
 
-  static short getShort(byte[] bytes, int offset) {
+  public static short getShort(byte[] bytes, int offset) {
     return (short) SHORT.get(bytes, offset);
   }
 

@@ -14,23 +14,18 @@ import java.util.Arrays;
  *
  * <pre>
  * record         'r' slot(2) key
- * field          'f' slot(2) hashId(8) crc32c(field)(4) field
- * chunked field  'd' slot(2) hashId(8) crc32c(field)(4) field
  * chunk          'c' slotTag(2) valueId(8) index(2)
  * staged values  'c'
  * expiry         'x' time(8) key
  * </pre>
  *
- * Fields are keyed by an id that their slot never reuses, so a hash is renamed or deleted without
- * touching them, and by their CRC, which is the cursor of {@code HSCAN}.
+ * {@link ElementKeys} has those of collections.
  */
 public final class RowKeys {
   public static final RowKey METADATA = MetadataRow.KEYSPACE.createKey();
   public static final RowKey STAGED_VALUES = StagingSpans.ROW_KEY;
 
   public static final int RECORD_KEY_OFFSET = 1 + Short.BYTES;
-  public static final int FIELD_HASH_OFFSET = 1 + Short.BYTES + Long.BYTES;
-  public static final int FIELD_NAME_OFFSET = FIELD_HASH_OFFSET + Integer.BYTES;
   public static final int EXPIRY_KEY_OFFSET = 1 + Long.BYTES;
 
   private RowKeys() {}
@@ -52,7 +47,7 @@ public final class RowKeys {
     return Arrays.equals(bytes, RECORD_KEY_OFFSET, bytes.length, key, 0, key.length);
   }
 
-  /** Returns the slot of a record, a field or a chunked field. */
+  /** Returns the slot of a record, or of a row of a collection. */
   public static int getSlot(RowKey key) {
     return BigEndian.getShort(key.bytes(), 1);
   }
@@ -60,34 +55,6 @@ public final class RowKeys {
   public static boolean isWithinOneSlot(RowRange range) {
     return range.start().bytes().length >= RECORD_KEY_OFFSET
         && range.end().compareTo(forRecord(getSlot(range.start()) + 1, new byte[0])) <= 0;
-  }
-
-  /** Returns the prefix of the field rows of a hash. */
-  public static byte[] forHash(int slot, long hashId) {
-    return RowFamily.FIELD
-        .allocateKey(Short.BYTES + Long.BYTES)
-        .putShort((short) slot)
-        .putLong(hashId)
-        .array();
-  }
-
-  public static RowKey forField(byte[] hashPrefix, byte[] name) {
-    return forField(hashPrefix, RowKey.computeHash(name), name);
-  }
-
-  public static RowKey forField(byte[] hashPrefix, int nameHash, byte[] name) {
-    return RowKey.of(
-        ByteBuffer.allocate(FIELD_NAME_OFFSET + name.length)
-            .put(hashPrefix)
-            .putInt(nameHash)
-            .put(name));
-  }
-
-  /** Converts the key or prefix of field rows to that of their references to chunked values. */
-  public static RowKey forChunkedField(byte[] fieldKey) {
-    byte[] key = fieldKey.clone();
-    key[0] = RowFamily.CHUNKED_FIELD.getPrefix();
-    return new RowKey(key);
   }
 
   public static RowKey forChunk(int slot, long valueId, int index) {

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.string.StringWrites;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.overlay.RowOverlay;

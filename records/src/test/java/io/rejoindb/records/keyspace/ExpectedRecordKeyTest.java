@@ -3,6 +3,8 @@ package io.rejoindb.records.keyspace;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.records.row.Encoding;
+import io.rejoindb.records.row.Layout;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.store.RowCursor;
@@ -34,7 +36,10 @@ class ExpectedRecordKeyTest {
           @Override
           public byte[] getValue(RowKey rowKey) {
             return StoredRecord.encodeRow(
-                StoredRecord.STRING, 1, StoredRecord.NO_EXPIRY, new byte[0]);
+                new Encoding(Encoding.STRING_TYPE_ID, Layout.BYTES).getCode(),
+                1,
+                StoredRecord.NO_EXPIRY,
+                new byte[0]);
           }
 
           @Override
@@ -44,6 +49,6 @@ class ExpectedRecordKeyTest {
         };
     KeyspaceReader keyspace = new KeyspaceReader(rows, new ReadTime(() -> null));
     keyspace.setExpectedRecordKey(EXPECTED_KEY);
-    return keyspace.peekRecord(key.getBytes(US_ASCII)).rowKey();
+    return keyspace.findRecord(key.getBytes(US_ASCII)).rowKey();
   }
 }

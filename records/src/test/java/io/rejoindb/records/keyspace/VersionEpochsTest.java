@@ -76,7 +76,7 @@ class VersionEpochsTest {
     long version = 0;
     for (long term : terms) {
       keyspace.enterTerm(new Term(term));
-      version = keyspace.allocateVersion();
+      version = keyspace.allocateValueId();
       keyspace.sealEntry();
     }
     return version;
@@ -88,7 +88,7 @@ class VersionEpochsTest {
     long version = 0;
     for (History history : histories) {
       KeyspaceWriter keyspace = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT);
-      version = keyspace.allocateVersion();
+      version = keyspace.allocateValueId();
       keyspace.sealEntry();
     }
     return version;

@@ -25,6 +25,18 @@ public sealed interface Change {
     byte @Nullable [] baseKey();
   }
 
+  /**
+   * A write of a collection: its base, with {@link #elements} and without {@link #removedNames}.
+   */
+  sealed interface ElementWrite extends Write {
+    /** Returns the name that {@code TYPE} replies. Later releases may add types. */
+    String type();
+
+    List<HashField> elements();
+
+    List<byte[]> removedNames();
+  }
+
   /** A string of {@code length} bytes: its base, overwritten and extended by {@code segments}. */
   record StringWrite(
       byte[] key,
@@ -55,7 +67,32 @@ public sealed interface Change {
       byte @Nullable [] baseKey,
       List<HashField> fields,
       List<byte[]> removedNames)
-      implements Write {}
+      implements ElementWrite {
+    @Override
+    public String type() {
+      return "hash";
+    }
+
+    @Override
+    public List<HashField> elements() {
+      return fields;
+    }
+  }
+
+  /**
+   * A set, a sorted set or a list. An element of a set has the member as its name and an empty
+   * value, and one of a sorted set has the score as its value, in decimal. The name of an element
+   * of a list is its position: the list is in the bytewise order of the names.
+   */
+  record CollectionWrite(
+      byte[] key,
+      long version,
+      long expiryTime,
+      byte @Nullable [] baseKey,
+      String type,
+      List<HashField> elements,
+      List<byte[]> removedNames)
+      implements ElementWrite {}
 
   /**
    * The end of a record, which the consumer may never have seen.

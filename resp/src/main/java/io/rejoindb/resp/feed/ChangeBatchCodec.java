@@ -17,6 +17,9 @@ public final class ChangeBatchCodec {
   private static final Reply HASH = Reply.bulk("hash");
   private static final Reply HASH_PATCH = Reply.bulk("hpatch");
 
+  private static final Reply COLLECTION = Reply.bulk("collection");
+  private static final Reply COLLECTION_PATCH = Reply.bulk("cpatch");
+
   private ChangeBatchCodec() {}
 
   public static Reply encodeBatch(ChangeBatch batch) {
@@ -69,6 +72,9 @@ public final class ChangeBatchCodec {
     }
     if (change instanceof Change.HashWrite write) {
       return encodeHash(write);
+    }
+    if (change instanceof Change.CollectionWrite write) {
+      return encodeCollection(write);
     }
     if (change instanceof Change.Deletion deletion) {
       return Reply.array(
@@ -124,6 +130,20 @@ public final class ChangeBatchCodec {
             encodeList(write.removedNames(), Reply::bulk));
   }
 
+  private static Reply encodeCollection(Change.CollectionWrite write) {
+    Reply type = Reply.bulk(write.type());
+    Reply elements = encodeFields(write.elements());
+    return write.baseKey() == null
+        ? encodeWrite(COLLECTION, write, type, elements)
+        : encodeWrite(
+            COLLECTION_PATCH,
+            write,
+            Reply.bulk(write.baseKey()),
+            type,
+            elements,
+            encodeList(write.removedNames(), Reply::bulk));
+  }
+
   private static Reply encodeFields(List<HashField> fields) {
     if (fields instanceof PackedFields packed) {
       return packed.toReply();
@@ -167,8 +187,17 @@ public final class ChangeBatchCodec {
               in.readLong(),
               in.readLong(),
               kind.equals("hash") ? null : in.readBytes(),
-              in.readList(list -> new HashField(list.readBytes(), list.readBytes())),
+              in.readFields(),
               kind.equals("hash") ? List.of() : in.readList(Elements::readBytes));
+      case "collection", "cpatch" ->
+          new Change.CollectionWrite(
+              in.readBytes(),
+              in.readLong(),
+              in.readLong(),
+              kind.equals("cpatch") ? in.readBytes() : null,
+              in.readText(),
+              in.readFields(),
+              kind.equals("cpatch") ? in.readList(Elements::readBytes) : List.of());
       case "delete", "expire" ->
           new Change.Deletion(in.readBytes(), in.readLong(), kind.equals("expire"));
       case "flush" -> new Change.Flush(in.readSlots());
@@ -216,6 +245,10 @@ public final class ChangeBatchCodec {
 
     String readText() {
       return ((Reply.Bulk) remaining.next()).toText();
+    }
+
+    List<HashField> readFields() {
+      return readList(list -> new HashField(list.readBytes(), list.readBytes()));
     }
 
     BitSet readSlots() {

@@ -14,7 +14,10 @@ public final class RecordMirror {
 
   private final Map<String, MirroredRecord> records = new HashMap<>();
 
-  /** A string has a {@code value}, and a hash has {@code fields}. */
+  /**
+   * A string has a {@code value}, and a hash has {@code fields}. Any other collection has its type
+   * as the value, and its elements as the fields.
+   */
   public record MirroredRecord(
       long version, long expiryTime, String value, Map<String, String> fields) {}
 
@@ -55,11 +58,14 @@ public final class RecordMirror {
       throw new IllegalStateException(
           "the base of the write to " + toText(write.key()) + " is missing");
     }
-    if (write instanceof Change.HashWrite hash) {
+    if (write instanceof Change.ElementWrite collection) {
       Map<String, String> fields = new HashMap<>(base.fields);
-      hash.fields().forEach(field -> fields.put(toText(field.name()), toText(field.value())));
-      hash.removedNames().forEach(name -> fields.remove(toText(name)));
-      return new MirroredRecord(write.version(), write.expiryTime(), "", fields);
+      collection
+          .elements()
+          .forEach(field -> fields.put(toText(field.name()), toText(field.value())));
+      collection.removedNames().forEach(name -> fields.remove(toText(name)));
+      String type = write instanceof Change.HashWrite ? "" : collection.type();
+      return new MirroredRecord(write.version(), write.expiryTime(), type, fields);
     }
     byte[] value = ((Change.StringWrite) write).computeValue(base.value.getBytes(ISO_8859_1));
     return new MirroredRecord(write.version(), write.expiryTime(), toText(value), Map.of());

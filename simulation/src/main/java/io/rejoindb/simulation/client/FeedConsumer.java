@@ -18,6 +18,10 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.keyspace.RecordCursor;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.records.type.collection.CollectionType;
+import io.rejoindb.records.type.hash.HashType;
+import io.rejoindb.records.type.registry.ValueTypes;
+import io.rejoindb.records.type.string.StringReads;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
@@ -241,12 +245,15 @@ final class FeedConsumer implements Observer {
         }
         StoredRecord record = cursor.readBody(header);
         Map<String, String> fields = new HashMap<>();
-        keyspace
-            .openHash(record.isString() ? null : record)
-            .readAllFields()
-            .forEach(field -> fields.put(toText(field.name()), toText(field.value())));
-        String value =
-            record.isString() ? toText(keyspace.readRange(record, 0, record.getLength())) : "";
+        String value;
+        if (ValueTypes.getType(record) instanceof CollectionType type) {
+          value = type.equals(HashType.INSTANCE) ? "" : type.getName();
+          type.createReader(keyspace, record)
+              .readAllElements()
+              .forEach(field -> fields.put(toText(field.name()), toText(field.value())));
+        } else {
+          value = toText(StringReads.readValue(keyspace, record));
+        }
         records.put(
             toText(record.getKey()),
             new RecordMirror.MirroredRecord(

@@ -36,6 +36,7 @@ final class FinalChecks {
           RowFamily.RECORD,
           RowFamily.FIELD,
           RowFamily.CHUNKED_FIELD,
+          RowFamily.RANK_NODE,
           RowFamily.CHUNK,
           RowFamily.EXPIRY);
 

@@ -15,6 +15,7 @@ import java.util.Map;
  * <p>The store gets only the last change to each row, and none that precedes a deletion of its
  * family: RocksDB's time and memory grow with the product of overlapping range deletions. A change
  * that another transaction replaces stays as an annotation, so each transaction keeps its result.
+ * Rank nodes are no part of a result, so the transactions of an entry share the cost of a path.
  */
 final class ChangeCoalescer {
   private ChangeCoalescer() {}
@@ -32,8 +33,8 @@ final class ChangeCoalescer {
       boolean isIntermediate =
           (deletingTransaction != null && deletingTransaction == row.transactionNumber)
               || row.isIntermediate();
-      if (!isIntermediate) {
-        boolean isSuperseded = deletingTransaction != null || row.isReplaced();
+      boolean isSuperseded = deletingTransaction != null || row.isReplaced();
+      if (!isIntermediate && !(isSuperseded && family == RowFamily.RANK_NODE.getPrefix())) {
         selected.add(isSuperseded ? EntryAnnotation.wrapSuperseded(change) : change);
         recordChangeCount += isRecord ? 1 : 0;
       }

@@ -164,7 +164,8 @@ public final class RowOverlay implements RowReader {
         rowIndex >= 0 && openEntry.get(rowIndex).ordinal >= savepoint;
         rowIndex--) {
       PendingRow row = openEntry.get(rowIndex);
-      if (row.change.isRange() && row.change.key().bytes()[0] == RowFamily.FIELD.getPrefix()) {
+      byte family = row.change.isRange() ? row.change.key().bytes()[0] : 0;
+      if (family == RowFamily.FIELD.getPrefix() || family == RowFamily.RANK_NODE.getPrefix()) {
         discardCoveredRows(row, enclosingSavepoint);
       }
       for (PendingRow replaced;

@@ -1,0 +1,2 @@
+/** What the handlers of all commands share: their registration, options and replies. */
+package io.rejoindb.records.handler;

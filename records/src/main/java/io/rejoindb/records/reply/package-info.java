@@ -1,0 +1,2 @@
+/** Makes replies of stored values, and streams those that are large. */
+package io.rejoindb.records.reply;

@@ -1,0 +1,248 @@
+package io.rejoindb.records.type.collection;
+
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.CollectionHeader;
+import io.rejoindb.records.row.ElementKeys;
+import io.rejoindb.records.row.RecordLimits;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.resp.feed.HashField;
+import io.rejoindb.store.RowKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes a collection. {@link #save} completes the change, and must precede that of another
+ * record.
+ *
+ * <p>A collection starts packed, as one row, and gets a row for each element once it outgrows the
+ * bounds below. An update therefore writes one element and its path in the rank tree, or at most
+ * {@value #MAX_PACKED_BYTES} bytes.
+ */
+public final class CollectionEditor extends CollectionReader {
+  private static final int MAX_PACKED_BYTES = 2048;
+  private static final int MAX_PACKED_COUNT = 128;
+
+  /** Bounds the log entry that deletes a collection. Further large values stay in one row each. */
+  public static final int MAX_CHUNK_COUNT = 1 << 16;
+
+  /** Removing more elements one by one comes near the limit on written bytes. */
+  private static final int MAX_INDIVIDUAL_REMOVAL_COUNT = 32 << 10;
+
+  private final KeyspaceWriter writer;
+  private final RowKey rowKey;
+  private final @Nullable RankOrder rankOrder;
+  private int packedBytes;
+  private long removedCount;
+  private boolean isModified;
+
+  /** All element rows of a collection that this editor has unpacked. No other needs a lookup. */
+  private @Nullable Set<RowKey> createdKeys;
+
+  CollectionEditor(
+      CollectionType type, KeyspaceWriter writer, RowKey rowKey, @Nullable StoredRecord record) {
+    super(type, writer, record);
+    this.writer = writer;
+    this.rowKey = rowKey;
+    rankOrder = type.getRankOrder();
+    if (record != null && record.isPacked()) {
+      packedBytes = record.getLength();
+    } else if (record != null && rankOrder != null) {
+      removedCount = record.getCollectionHeader().removedCount();
+    }
+  }
+
+  /** Sets an element, and returns whether it is new. */
+  public boolean putElement(byte[] name, byte[] value) {
+    type.checkElement(writer, name);
+    RecordLimits.checkValueLength(value.length);
+    isModified = true;
+    if (keys == null && ChunkedValue.isLarge(value.length)) {
+      unpackElements();
+    }
+    byte[] oldRow = keys == null ? putPackedElement(name, value) : putElementRow(keys, name, value);
+    updateRank(name, oldRow, value);
+    if (packedBytes > MAX_PACKED_BYTES || packedElements.size() > MAX_PACKED_COUNT) {
+      unpackElements();
+    }
+    return oldRow == null;
+  }
+
+  /** Removes an element, and returns whether it existed. */
+  public boolean removeElement(byte[] name) {
+    byte[] oldRow = findRow(name);
+    if (oldRow == null) {
+      return false;
+    }
+    if (keys == null) {
+      packedBytes -= PackedElements.getEncodedSize(packedElements.remove(findPackedElement(name)));
+    } else {
+      RowKey elementKey = keys.forElement(name);
+      deleteChunks(elementKey, name, oldRow);
+      writer.deleteRow(elementKey);
+      elementRowCount--;
+      removedCount++;
+    }
+    updateRank(name, oldRow, null);
+    isModified = true;
+    return true;
+  }
+
+  /**
+   * Removes {@code count} elements from {@code startRank} on, continuing with rank 0 after the
+   * last. If that is most of a large collection, it writes the others anew instead.
+   */
+  public void removeRanks(long startRank, long count) {
+    long elementCount = getElementCount();
+    if (count == elementCount
+        || (count > MAX_INDIVIDUAL_REMOVAL_COUNT && count > elementCount / 2)) {
+      List<HashField> keptElements = readRanks(startRank + count, elementCount - count);
+      clear();
+      keptElements.forEach(element -> putElement(element.name(), element.value()));
+      return;
+    }
+    for (long index = 0; index < count; index++) {
+      removeElement(getNameAt(startRank < getElementCount() ? startRank : 0));
+    }
+  }
+
+  /** Returns {@code count} elements from {@code startRank} on, with rank 0 after the last. */
+  public List<HashField> readRanks(long startRank, long count) {
+    List<HashField> elements = new ArrayList<>();
+    for (long rank = startRank; rank < startRank + count; rank++) {
+      byte[] name = getNameAt(rank % getElementCount());
+      keyspace.countReadBytes(name.length);
+      elements.add(new HashField(name, requireNonNull(getValue(name))));
+    }
+    return elements;
+  }
+
+  /** Removes all elements, but keeps the expiry time. It must be the editor's first change. */
+  public void clear() {
+    checkInvariant(!isModified, "a collection is cleared before any other change", rowKey);
+    isModified = record != null;
+    writer.deleteDependentRows(record);
+    packedElements.clear();
+    packedBytes = 0;
+    keys = null;
+    ranks = null;
+    chunkCount = 0;
+  }
+
+  /** Writes the record with a new version, or deletes it if it has no element left. */
+  public void save() {
+    if (!isModified) {
+      return;
+    }
+    if (keys != null && ranks != null) {
+      checkInvariant(ranks.getKeyCount() == elementRowCount, "each element has one rank", rowKey);
+      ranks.writeNodes(keys, writer::putRow, writer::deleteRow);
+    }
+    long expiryTime = record == null ? StoredRecord.NO_EXPIRY : record.getExpiryTime();
+    if (isEmpty()) {
+      if (record != null) {
+        writer.deleteRecordRow(record);
+      }
+    } else if (keys == null) {
+      byte[] body = PackedElements.encodeElements(packedElements, packedBytes);
+      writer.putRecordRow(rowKey, record, type.packedEncoding, expiryTime, body);
+    } else {
+      long nodeIdLimit = ranks == null ? 0 : ranks.getNodeIdLimit();
+      byte[] body =
+          new CollectionHeader(keys.id(), elementRowCount, chunkCount, nodeIdLimit, removedCount)
+              .encode();
+      writer.putRecordRow(rowKey, record, type.rowEncoding, expiryTime, body);
+    }
+  }
+
+  /** Returns the previous value, or null. */
+  private byte @Nullable [] putPackedElement(byte[] name, byte[] value) {
+    HashField element = new HashField(name, value);
+    packedBytes += PackedElements.getEncodedSize(element);
+    int index = findPackedElement(name);
+    if (index < 0) {
+      packedElements.add(element);
+      return null;
+    }
+    HashField replaced = packedElements.set(index, element);
+    packedBytes -= PackedElements.getEncodedSize(replaced);
+    return replaced.value();
+  }
+
+  /** Returns the previous row, or null. */
+  private byte @Nullable [] putElementRow(ElementKeys elementKeys, byte[] name, byte[] value) {
+    RowKey elementKey = elementKeys.forElement(name);
+    byte[] oldRow =
+        createdKeys != null && createdKeys.add(elementKey)
+            ? null
+            : writer.getRows().getValue(elementKey);
+    if (oldRow == null) {
+      elementRowCount++;
+    } else {
+      deleteChunks(elementKey, name, oldRow);
+    }
+    if (ChunkedValue.isLarge(value.length)
+        && writer.canWriteChunks()
+        && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
+      ChunkedValue chunked = writer.getChunks().writeValue(elementKeys.slot(), value);
+      chunkCount += chunked.getChunkCount();
+      writer.putRow(ElementKeys.forChunkReference(elementKey), chunked.encode());
+      writer.putRow(elementKey, NO_VALUE);
+    } else {
+      writer.putRow(elementKey, value);
+    }
+    return oldRow;
+  }
+
+  private void deleteChunks(RowKey elementKey, byte[] name, byte[] row) {
+    ChunkedValue chunked = findChunkedValue(name, row);
+    if (chunked != null) {
+      writer.getChunks().deleteValue(chunked);
+      writer.deleteRow(ElementKeys.forChunkReference(elementKey));
+      chunkCount -= chunked.getChunkCount();
+    }
+  }
+
+  private void updateRank(byte[] name, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
+    if (ranks == null || rankOrder == null) {
+      return;
+    }
+    byte[] oldKey = oldValue == null ? null : rankOrder.createRankKey(name, oldValue);
+    byte[] newKey = newValue == null ? null : rankOrder.createRankKey(name, newValue);
+    if (Arrays.equals(oldKey, newKey)) {
+      return;
+    }
+    if (oldKey != null) {
+      ranks.removeKey(oldKey);
+    }
+    if (newKey != null) {
+      ranks.insertKey(newKey);
+    }
+    writer.checkRoomFor(ranks.getUnwrittenBytes());
+  }
+
+  private void unpackElements() {
+    ranks = rankOrder == null ? null : getRanks();
+    ElementKeys newKeys =
+        new ElementKeys(RowKeys.getSlot(rowKey), writer.allocateValueId(), type.rowLayout);
+    createdKeys = new HashSet<>();
+    for (HashField element : packedElements) {
+      RowKey elementKey = newKeys.forElement(element.name());
+      createdKeys.add(elementKey);
+      writer.putRow(elementKey, element.value());
+    }
+    keys = newKeys;
+    elementRowCount = packedElements.size();
+    removedCount = 0;
+    packedElements.clear();
+    packedBytes = 0;
+  }
+}

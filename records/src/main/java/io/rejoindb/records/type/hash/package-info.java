@@ -1,0 +1,2 @@
+/** Hashes. */
+package io.rejoindb.records.type.hash;

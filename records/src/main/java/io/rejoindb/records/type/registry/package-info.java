@@ -1,0 +1,2 @@
+/** The list of all value types. */
+package io.rejoindb.records.type.registry;
