@@ -162,6 +162,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       hasInputEnded = true;
+      backend.onInputEnded();
       advance();
     }
   }

@@ -3,11 +3,11 @@ package io.rejoindb.frontend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.syntax.GlobPattern;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
-import io.rejoindb.records.handler.GlobPattern;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
 import java.time.Instant;

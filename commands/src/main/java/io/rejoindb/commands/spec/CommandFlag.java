@@ -14,6 +14,8 @@ public enum CommandFlag {
   NO_MULTI,
   /** Neither {@code RJ.TXN} nor {@code RJ.ONCE} can run it, although it has a key. */
   NO_NESTING,
+  /** It is a step of a gateway's request, so a gateway refuses it from its own clients. */
+  ROUTER_ONLY,
   /** It is a Valkey command that RejoinDB answers with an error. Its group is the reason. */
   OUT_OF_SCOPE
 }

@@ -6,6 +6,7 @@ import io.rejoindb.resp.HashSlots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Parses the commands that run other commands. Each method throws a {@link CommandException} for
@@ -45,12 +46,17 @@ public final class TransactionSyntax {
   public record Clauses(List<ConditionClause> conditions, List<Invocation> steps) {}
 
   public static Clauses parseTransaction(Arguments arguments) {
+    return parseTransaction(arguments, key -> checkSlot(arguments, key));
+  }
+
+  /** Passes the keys of the clauses to {@code keyVisitor}, instead of checking their slots. */
+  public static Clauses parseTransaction(Arguments arguments, Consumer<byte[]> keyVisitor) {
     List<ConditionClause> conditions = new ArrayList<>();
     int index = 2;
     while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
       byte[] key = arguments.getBytes(index + 1);
       Arguments.checkKeyLength(key);
-      checkSlot(arguments, key);
+      keyVisitor.accept(key);
       ConditionKind kind = parseConditionKind(arguments, index + 2);
       conditions.add(new ConditionClause(key, kind, index + 3));
       index += 3 + kind.operandCount;
@@ -58,17 +64,22 @@ public final class TransactionSyntax {
     if (index > arguments.getCount()) {
       throw Arguments.createSyntaxError();
     }
-    return new Clauses(conditions, parseSteps(arguments, index));
+    return new Clauses(conditions, parseSteps(arguments, index, keyVisitor));
   }
 
   /** Returns the command that {@code RJ.ONCE} runs. */
   public static Invocation parseOnce(Arguments arguments) {
+    return parseOnce(arguments, key -> checkSlot(arguments, key));
+  }
+
+  /** Passes the keys of the command to {@code keyVisitor}, instead of checking their slots. */
+  public static Invocation parseOnce(Arguments arguments, Consumer<byte[]> keyVisitor) {
     int tokenLength = arguments.getBytes(TOKEN_INDEX).length;
     if (tokenLength == 0 || tokenLength > MAX_TOKEN_BYTES) {
       throw new CommandException(
           "ERR the token has %d bytes; expected 1 to %d".formatted(tokenLength, MAX_TOKEN_BYTES));
     }
-    return parseNested(arguments, TOKEN_INDEX + 1, arguments.getCount());
+    return parseNested(arguments, TOKEN_INDEX + 1, arguments.getCount(), keyVisitor);
   }
 
   private static ConditionKind parseConditionKind(Arguments arguments, int index) {
@@ -82,7 +93,8 @@ public final class TransactionSyntax {
     }
   }
 
-  private static List<Invocation> parseSteps(Arguments arguments, int startIndex) {
+  private static List<Invocation> parseSteps(
+      Arguments arguments, int startIndex, Consumer<byte[]> keyVisitor) {
     List<Invocation> steps = new ArrayList<>();
     for (int index = startIndex; index < arguments.getCount(); ) {
       if (!arguments.getKeyword(index).equals("DO")) {
@@ -97,13 +109,14 @@ public final class TransactionSyntax {
             "ERR the count of DO is %d, but %d arguments follow"
                 .formatted(wordCount, arguments.getCount() - index));
       }
-      steps.add(parseNested(arguments, index, index + (int) wordCount));
+      steps.add(parseNested(arguments, index, index + (int) wordCount, keyVisitor));
       index += (int) wordCount;
     }
     return steps;
   }
 
-  private static Invocation parseNested(Arguments arguments, int startIndex, int endIndex) {
+  private static Invocation parseNested(
+      Arguments arguments, int startIndex, int endIndex, Consumer<byte[]> keyVisitor) {
     byte[][] words = Arrays.copyOfRange(arguments.words(), startIndex, endIndex);
     CommandSpec spec = CommandSpecs.find(words[0]);
     if (spec != null) {
@@ -117,7 +130,7 @@ public final class TransactionSyntax {
           "ERR '%s' is not a command that '%s' can run"
               .formatted(arguments.getText(startIndex), arguments.commandName()));
     }
-    spec.listKeys(words).forEach(key -> checkSlot(arguments, key));
+    spec.listKeys(words).forEach(keyVisitor);
     return new Invocation(spec, words);
   }
 

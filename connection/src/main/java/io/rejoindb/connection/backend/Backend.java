@@ -64,6 +64,9 @@ public interface Backend {
   /** Runs before {@code byteCount} received bytes are queued. */
   default void recordInput(int byteCount) {}
 
+  /** Runs when the client has closed its socket, or only its output. */
+  default void onInputEnded() {}
+
   /**
    * Returns what to encode for {@code head}, the oldest exchange, whose reply is {@code reply}.
    * Null withholds the reply until a later pass.

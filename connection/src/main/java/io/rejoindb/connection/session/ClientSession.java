@@ -30,8 +30,8 @@ public final class ClientSession {
   private RespVersion version = RespVersion.RESP2;
   private @Nullable AccessRole role;
 
-  /** The line of {@code password-hashes} that gave the connection its role, if one did. */
-  private PasswordHashes.@Nullable Entry passwordEntry;
+  /** The password that gave the connection its role, if one did. */
+  private @Nullable Credential credential;
 
   private String name = "";
   private String libraryName = "";
@@ -61,7 +61,7 @@ public final class ClientSession {
   public void reset() {
     version = RespVersion.RESP2;
     role = authenticator.isRequired() ? null : AccessRole.ADMINISTRATOR;
-    passwordEntry = null;
+    credential = null;
     name = "";
   }
 
@@ -98,7 +98,7 @@ public final class ClientSession {
         authenticator.passwordHashes().get().findEntry(userName, password);
     entry.ifPresent(accepted -> {
       role = accepted.role();
-      passwordEntry = accepted;
+      credential = new Credential(accepted, password);
     });
     return entry.isPresent();
   }
@@ -106,6 +106,10 @@ public final class ClientSession {
   /** Returns null until the connection has authenticated, if that is required. */
   public @Nullable AccessRole findRole() {
     return role;
+  }
+
+  public @Nullable Credential findCredential() {
+    return credential;
   }
 
   public boolean isAuthenticated() {
@@ -124,7 +128,7 @@ public final class ClientSession {
   }
 
   public boolean isPasswordRevoked() {
-    return passwordEntry != null && !authenticator.passwordHashes().get().contains(passwordEntry);
+    return credential != null && credential.isRevoked(authenticator.passwordHashes().get());
   }
 
   public void recordCommand(CommandId command, long nowNanos) {

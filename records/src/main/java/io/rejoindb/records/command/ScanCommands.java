@@ -1,8 +1,8 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.GlobPattern;
 import io.rejoindb.records.handler.CommandHandlers;
-import io.rejoindb.records.handler.GlobPattern;
 import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.handler.ScanOptions;
 import io.rejoindb.records.keyspace.KeyspaceReader;
@@ -65,7 +65,7 @@ final class ScanCommands {
         }
         visitedCount++;
         byte[] key = record.getKey();
-        if (options.pattern().matches(keyspace, key)
+        if (options.pattern().matches(keyspace::countWork, key)
             && (options.typeName() == null
                 || options.typeName().equals(ValueTypes.getType(record).getName()))) {
           keyspace.countReadBytes(key.length);
@@ -79,7 +79,10 @@ final class ScanCommands {
 
   private static Reply executeKeys(KeyspaceReader keyspace, Arguments arguments) {
     GlobPattern pattern = new GlobPattern(arguments.getBytes(1));
-    return KeyListReader.listKeys(keyspace, findCandidates(pattern), pattern::matches);
+    return KeyListReader.listKeys(
+        keyspace,
+        findCandidates(pattern),
+        (reader, key) -> pattern.matches(reader::countWork, key));
   }
 
   /** Picks among the keys that follow a random slot, wrapping around. It is not uniform. */

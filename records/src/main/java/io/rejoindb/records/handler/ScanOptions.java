@@ -2,6 +2,7 @@ package io.rejoindb.records.handler;
 
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.GlobPattern;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -12,6 +12,8 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.http.HttpCall;
+import io.rejoindb.http.HttpResult;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.LoggedEvent;
@@ -25,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Authenticates and answers requests. Its methods block, and run on worker threads. */
-final class HttpRouter {
+public final class HttpRouter {
   private static final String AUDIT_EVENT_KIND = "ADMINISTRATOR_ACTION";
 
   private final Instant startTime = Instant.now();
@@ -35,7 +37,7 @@ final class HttpRouter {
   private final MetricSources metricSources;
   private final Consumer<LoggedEvent> auditLog;
 
-  HttpRouter(NodeHandle node, MetricSources metricSources, Consumer<LoggedEvent> auditLog) {
+  public HttpRouter(NodeHandle node, MetricSources metricSources, Consumer<LoggedEvent> auditLog) {
     this.node = node;
     this.metricSources = metricSources;
     this.inspector = new NodeInspector(node, metricSources);
@@ -43,7 +45,7 @@ final class HttpRouter {
     this.auditLog = auditLog;
   }
 
-  HttpResult route(HttpCall call) {
+  public HttpResult route(HttpCall call) {
     try {
       return checkTarget(call).orElseGet(() -> dispatch(call));
     } catch (IllegalArgumentException e) {

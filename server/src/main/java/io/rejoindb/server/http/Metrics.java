@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.StopSafety;
-import io.rejoindb.connection.metrics.ConnectionCounter;
-import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
@@ -15,6 +13,8 @@ import io.rejoindb.consensus.status.FollowerStatus;
 import io.rejoindb.consensus.status.MemberHealth;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.http.HttpResult;
+import io.rejoindb.http.MetricSet;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.TransferProgress;
 import io.rejoindb.topology.GossipTraffic;
@@ -69,7 +69,9 @@ final class Metrics {
           .ifPresent(health -> metrics.addHealth(coreLabels, health));
     }
     sources.findStorageMetrics().ifPresent(storage -> metrics.addStorage(labels, storage));
-    sources.findConnectionMetrics().ifPresent(frontend -> metrics.addFrontend(labels, frontend));
+    sources
+        .findConnectionMetrics()
+        .ifPresent(frontend -> metrics.samples.addClientMetrics(labels, frontend));
     sources.findTransferProgress().ifPresent(transfer -> metrics.addTransfer(labels, transfer));
     sources.findGossipTraffic().ifPresent(traffic -> metrics.addGossip(labels, traffic));
     for (Purpose purpose : Purpose.values()) {
@@ -192,26 +194,6 @@ final class Metrics {
         "Batches that took more than " + StorageMetrics.SLOW_SYNC_THRESHOLD.toMillis() + " ms.",
         labels,
         storage.getSlowSyncCount());
-  }
-
-  private void addFrontend(Labels labels, ConnectionMetrics frontend) {
-    for (ConnectionCounter counter : ConnectionCounter.values()) {
-      samples.addCounter(
-          "client_" + counter.name().toLowerCase(Locale.ROOT),
-          counter.getDescription(),
-          labels,
-          frontend.getCount(counter));
-    }
-    samples.addHistogram(
-        "read_seconds",
-        "Time from a read's arrival to its reply.",
-        labels,
-        frontend.getReadLatency());
-    samples.addHistogram(
-        "write_seconds",
-        "Time from a write's arrival to its reply.",
-        labels,
-        frontend.getWriteLatency());
   }
 
   private void addGossip(Labels labels, GossipTraffic traffic) {

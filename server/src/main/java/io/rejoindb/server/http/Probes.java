@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
+import io.rejoindb.http.HttpResult;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.rejoindb.server.http;
 
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.http.MetricSet;
 import java.util.Optional;
 
 /** Exports a {@link ResourceUsage} as gauges. */

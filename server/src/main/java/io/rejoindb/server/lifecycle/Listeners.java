@@ -6,7 +6,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.Ports;
 import io.rejoindb.config.TemporaryConfigException;
-import io.rejoindb.server.http.HttpChannelInitializer;
+import io.rejoindb.http.HttpChannelInitializer;
+import io.rejoindb.server.http.HttpRouter;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.NodeState;
 import io.rejoindb.transport.Channels;
@@ -48,7 +49,8 @@ final class Listeners {
             addresses.getSocketAddress(Ports.getPeerPort(addresses.listenAddress())),
             address -> node.getConnector().createListener().bind(address)));
     ChannelHandler httpHandler =
-        new HttpChannelInitializer(node, member, node.getEventLog()::logEvent);
+        new HttpChannelInitializer(
+            new HttpRouter(node, member, node.getEventLog()::logEvent)::route);
     httpListener =
         new PortListener(
             addresses.getSocketAddress(Ports.getHttpPort(addresses.listenAddress())),

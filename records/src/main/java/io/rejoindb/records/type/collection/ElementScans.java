@@ -41,7 +41,7 @@ public final class ElementScans {
             createPosition((int) options.cursor()), options.count(), ScanOptions.MAX_PAGE_BYTES);
     List<Reply> elements = new ArrayList<>();
     for (HashField element : page.elements()) {
-      if (options.pattern().matches(keyspace, element.name())) {
+      if (options.pattern().matches(keyspace::countWork, element.name())) {
         elements.add(Reply.bulk(element.name()));
         if (options.hasValues()) {
           elements.add(Reply.bulk(element.value()));

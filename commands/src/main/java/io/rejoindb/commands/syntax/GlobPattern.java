@@ -1,26 +1,24 @@
-package io.rejoindb.records.handler;
+package io.rejoindb.commands.syntax;
 
-import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.records.keyspace.KeyspaceReader;
-import io.rejoindb.records.row.RecordLimits;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** Valkey's patterns: {@code *}, {@code ?}, {@code [a-z]}, {@code [^a]} and backslash escapes. */
 public record GlobPattern(byte[] pattern) {
-  static final GlobPattern ANY = new GlobPattern(new byte[] {'*'});
+  public static final GlobPattern ANY = new GlobPattern(new byte[] {'*'});
 
   private static final int NO_MATCH = -1;
 
   public GlobPattern {
-    if (pattern.length > RecordLimits.MAX_KEY_BYTES) {
+    if (pattern.length > Arguments.MAX_KEY_BYTES) {
       throw new CommandException(
-          "ERR pattern exceeds the limit of " + RecordLimits.MAX_KEY_BYTES + " bytes");
+          "ERR pattern exceeds the limit of " + Arguments.MAX_KEY_BYTES + " bytes");
     }
   }
 
-  /** Like {@link #matches(byte[])}, but counts the work of the worst case. */
-  public boolean matches(KeyspaceReader keyspace, byte[] text) {
-    keyspace.countWork((long) pattern.length * text.length / 2);
+  /** Like {@link #matches(byte[])}, but passes the worst case's work to {@code workCounter}. */
+  public boolean matches(LongConsumer workCounter, byte[] text) {
+    workCounter.accept((long) pattern.length * text.length / 2);
     return matches(text);
   }
 

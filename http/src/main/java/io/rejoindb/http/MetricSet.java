@@ -1,4 +1,4 @@
-package io.rejoindb.server.http;
+package io.rejoindb.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,41 +13,44 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.rejoindb.connection.metrics.ConnectionCounter;
+import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.connection.metrics.LatencyHistogram;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 
 /** The samples of one scrape, in the Prometheus text format. Names get the prefix rejoindb_. */
-final class MetricSet {
-  static final double NANOS_PER_SECOND = 1e9;
+public final class MetricSet {
+  public static final double NANOS_PER_SECOND = 1e9;
   private static final String PREFIX = "rejoindb_";
 
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
-  void addFlag(String name, String help, Labels labels, boolean value) {
+  public void addFlag(String name, String help, Labels labels, boolean value) {
     addGauge(name, help, labels, value ? 1 : 0);
   }
 
   /** May be called for one name with several label sets. */
-  void addGauge(String name, String help, Labels labels, Number value) {
+  public void addGauge(String name, String help, Labels labels, Number value) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(
             GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
   }
 
-  void addCounter(String name, String help, Labels labels, Number value) {
+  public void addCounter(String name, String help, Labels labels, Number value) {
     var dataPoint =
         CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build();
     snapshots.metricSnapshot(
         CounterSnapshot.builder().name(PREFIX + name).help(help).dataPoint(dataPoint).build());
   }
 
-  void addHistogram(String name, String help, Labels labels, LatencyHistogram histogram) {
+  public void addHistogram(String name, String help, Labels labels, LatencyHistogram histogram) {
     ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
     long count = 0;
     for (int index = 0; index < LatencyHistogram.BUCKET_COUNT; index++) {
@@ -69,7 +72,27 @@ final class MetricSet {
         HistogramSnapshot.builder().name(PREFIX + name).help(help).dataPoint(dataPoint).build());
   }
 
-  HttpResult createResult() {
+  public void addClientMetrics(Labels labels, ConnectionMetrics clients) {
+    for (ConnectionCounter counter : ConnectionCounter.values()) {
+      addCounter(
+          "client_" + counter.name().toLowerCase(Locale.ROOT),
+          counter.getDescription(),
+          labels,
+          clients.getCount(counter));
+    }
+    addHistogram(
+        "read_seconds",
+        "Time from a read's arrival to its reply.",
+        labels,
+        clients.getReadLatency());
+    addHistogram(
+        "write_seconds",
+        "Time from a write's arrival to its reply.",
+        labels,
+        clients.getWriteLatency());
+  }
+
+  public HttpResult createResult() {
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {

@@ -1,4 +1,4 @@
-package io.rejoindb.server.http;
+package io.rejoindb.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,8 +19,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.rejoindb.platform.disk.DescriptorBudget;
-import io.rejoindb.server.node.LoggedEvent;
-import io.rejoindb.server.node.NodeHandle;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -28,7 +26,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Sets up accepted connections of the HTTP port. Each serves one request. Requests run on worker
@@ -41,18 +39,13 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
   private static final long CONNECTION_TIMEOUT_SECONDS = 15;
   private static final long WORKER_IDLE_SECONDS = 10;
 
-  private final HttpRouter router;
+  private final Function<HttpCall, HttpResult> router;
   private final Executor workers;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
-  /**
-   * Creates the initializer.
-   *
-   * @param auditLog receives an event for each administrator action; called on worker threads
-   */
-  public HttpChannelInitializer(
-      NodeHandle node, MetricSources metricSources, Consumer<LoggedEvent> auditLog) {
-    router = new HttpRouter(node, metricSources, auditLog);
+  /** {@code router} is called on worker threads. */
+  public HttpChannelInitializer(Function<HttpCall, HttpResult> router) {
+    this.router = router;
     ThreadFactory threadFactory = Thread.ofPlatform().name("http").daemon().factory();
     workers =
         new ThreadPoolExecutor(
@@ -107,7 +100,7 @@ public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
               request.headers(),
               request.content().toString(UTF_8),
               String.valueOf(context.channel().remoteAddress()));
-      workers.execute(() -> writeResult(context, router.route(call)));
+      workers.execute(() -> writeResult(context, router.apply(call)));
     }
 
     @Override

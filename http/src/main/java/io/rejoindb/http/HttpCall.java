@@ -1,4 +1,4 @@
-package io.rejoindb.server.http;
+package io.rejoindb.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,7 +14,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request, detached from its connection's buffers. */
-record HttpCall(
+public record HttpCall(
     HttpMethod method,
     QueryStringDecoder uri,
     HttpHeaders headers,
@@ -22,7 +22,7 @@ record HttpCall(
     String remoteAddress) {
   private static final String BEARER_PREFIX = "Bearer ";
 
-  String getParameter(String name) {
+  public String getParameter(String name) {
     List<String> values = uri.parameters().getOrDefault(name, List.of());
     if (values.size() != 1) {
       throw new IllegalArgumentException("expected the query parameter " + name + " once");
@@ -30,17 +30,17 @@ record HttpCall(
     return values.getFirst();
   }
 
-  GroupId getGroup() {
+  public GroupId getGroup() {
     return new GroupId(Integer.parseInt(getParameter(Endpoints.GROUP_PARAMETER)));
   }
 
-  @Nullable LogIndex findIndex() {
+  public @Nullable LogIndex findIndex() {
     return uri.parameters().containsKey(Endpoints.INDEX_PARAMETER)
         ? new LogIndex(Long.parseLong(getParameter(Endpoints.INDEX_PARAMETER)))
         : null;
   }
 
-  Optional<byte[]> findPassword() {
+  public Optional<byte[]> findPassword() {
     return Optional.ofNullable(headers.get(HttpHeaderNames.AUTHORIZATION))
         .filter(value -> value.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length()))
         .map(value -> value.substring(BEARER_PREFIX.length()).strip().getBytes(UTF_8));
