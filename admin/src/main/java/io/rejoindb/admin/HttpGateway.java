@@ -4,6 +4,7 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.protocol.SlotUsageReport;
@@ -15,12 +16,14 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.RereadValue;
 import io.rejoindb.config.Secrets;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +97,7 @@ final class HttpGateway implements ProcessGateway {
   public Observation observe(MemberName name, Address address) {
     var request = new HttpTransport.Request(Endpoints.STATUS, statusPassword, null, statusTimeout);
     try {
-      return Observation.ofStatus(address, call(name, address, request, ProcessStatus.class));
+      return Observation.ofStatus(address, parseStatus(fetchBody(name, address, request)));
     } catch (IOException e) {
       return Observation.ofFailure(
           name, address, new StatusFailure(classifyFailure(e), HttpTransport.describeFailure(e)));
@@ -167,14 +170,39 @@ final class HttpGateway implements ProcessGateway {
   private <T> T call(
       MemberName name, Address address, HttpTransport.Request request, Class<T> responseType)
       throws IOException {
+    return parseBody(fetchBody(name, address, request), responseType);
+  }
+
+  private String fetchBody(MemberName name, Address address, HttpTransport.Request request)
+      throws IOException {
     HttpTransport.Response response = transport.send(name, address, request);
     if (!response.isOk()) {
       throw new ResponseException(response.statusCode(), response.body(), null);
     }
+    return response.body();
+  }
+
+  /** The part of a status that shows the release. Release 0.1.0 has no {@code configuration}. */
+  private record ReleaseStatus(@Nullable ProcessConfiguration configuration) {}
+
+  private static ProcessStatus parseStatus(String body) throws IOException {
+    ReleaseStatus release = parseBody(body, ReleaseStatus.class);
+    if (release.configuration() == null
+        || !release.configuration().supportedFormat().isAtLeast(GroupFormat.EARLIEST_WRITTEN)) {
+      throw new ResponseException(
+          HttpURLConnection.HTTP_OK,
+          "it runs a release before 0.2.0; upgrade it to 0.2.0 and run that release's finalize-upgrade, or stop all processes before starting this release (docs/upgrade.md)",
+          null);
+    }
+    return parseBody(body, ProcessStatus.class);
+  }
+
+  private static <T> T parseBody(String body, Class<T> type) throws IOException {
     try {
-      return Json.parse(response.body(), responseType);
+      return Json.parse(body, type);
     } catch (IllegalArgumentException e) {
-      throw new ResponseException(response.statusCode(), "the response is " + e.getMessage(), e);
+      throw new ResponseException(
+          HttpURLConnection.HTTP_OK, "the response is " + e.getMessage(), e);
     }
   }
 

@@ -34,15 +34,6 @@ final class LayoutCheck {
         .filter(LayoutCheck::isProven)
         .forEach(core -> checkSeats(expected, core));
     ProcessConfiguration remote = status.configuration();
-    if (remote == null) {
-      // Release 0.1.0 reports no layout, but a witness lists its groups.
-      for (ProcessStatus.Core core : status.cores()) {
-        if (core.group().value() >= layout.initialGroupCount() && isProven(core)) {
-          throw expected.createMismatch(status.name() + " is a member of group " + core.group());
-        }
-      }
-      return observation;
-    }
     if (remote.dimensions().equals(expected)) {
       return observation;
     }

@@ -246,7 +246,14 @@ public final class FakeCluster implements ProcessGateway {
                 process.snapshotCopy,
                 process.traffic,
                 process.usage,
-                process.configuration,
+                process.configuration != null
+                    ? process.configuration
+                    : new ProcessConfiguration(
+                        GroupFormat.LATEST,
+                        config.getLayout().getDimensions(),
+                        Duration.ofMinutes(10).toMillis(),
+                        process.kind == MemberKind.DATA ? GroupFormat.LATEST : null,
+                        null),
                 process.slots,
                 process.corruptLog,
                 process.foreignVolume));

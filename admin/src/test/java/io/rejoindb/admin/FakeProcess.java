@@ -35,7 +35,7 @@ public final class FakeProcess {
   public Address address;
   public StatusFailure.Kind failureKind;
 
-  /** Null, as from release 0.1.0, unless a test sets it. */
+  /** Null for that of a finalized process with the layout of the cluster. */
   public ProcessConfiguration configuration;
 
   public SlotsReport slots;

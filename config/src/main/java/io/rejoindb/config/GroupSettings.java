@@ -1,6 +1,7 @@
 package io.rejoindb.config;
 
 import io.rejoindb.consensus.model.GroupId;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -25,5 +26,13 @@ public record GroupSettings(
 
   public GroupSettings withTokenWindowMillis(long millis) {
     return new GroupSettings(dimensions, ownedSlots, millis);
+  }
+
+  /** Returns the settings of a cluster's only group, which has three members. */
+  public static GroupSettings createStandalone(Duration tokenWindow) {
+    return new GroupSettings(
+        new ClusterDimensions(1, 3, 0),
+        List.of(new SlotRange(0, ClusterLayout.SLOT_COUNT - 1)),
+        tokenWindow.toMillis());
   }
 }

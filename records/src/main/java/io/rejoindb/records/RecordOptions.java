@@ -1,5 +1,6 @@
 package io.rejoindb.records;
 
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.execution.ServingOptions;
@@ -23,9 +24,13 @@ public record RecordOptions(
         MemoryPlan.createForProcess(), Duration.ofSeconds(1), tokenPolicy, clock);
   }
 
-  ServingOptions toServingOptions(AgreedClock sessionClock) {
+  ServingOptions toServingOptions(AgreedClock sessionClock, GroupSettings configuredSettings) {
     return new ServingOptions(
-        maxQueueDelay, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES, tokenPolicy, sessionClock);
+        maxQueueDelay,
+        ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES,
+        tokenPolicy,
+        sessionClock,
+        configuredSettings);
   }
 
   /** Returns the defaults for a service whose only clock is that of this process. */

@@ -54,6 +54,7 @@ public final class RecordService {
   private final RocksStoreFactory storeFactory;
   private final @Nullable LayoutValidator layoutValidator;
   private final RecordOptions options;
+  private final GroupSettings configuredSettings;
   private final Workers workers = new WorkerThreads();
   private volatile @Nullable RocksStateStore store;
   private volatile @Nullable ShadowService shadow;
@@ -89,12 +90,20 @@ public final class RecordService {
       Consumer<Throwable> failureHandler) {
 
     this.options = options;
+    this.configuredSettings =
+        configuredSettings != null
+            ? configuredSettings
+            : GroupSettings.createStandalone(options.tokenPolicy().window());
     this.port = port;
     TaskLoop writerLoop =
         new OffloadingLoop(coreLoop, WorkerThreads.createPool("write-executor", 1));
     requests =
         new RequestService(
-            options.toServingOptions(options.clock()), port, writerLoop, workers, failureHandler);
+            options.toServingOptions(options.clock(), this.configuredSettings),
+            port,
+            writerLoop,
+            workers,
+            failureHandler);
     layoutValidator = configuredSettings == null ? null : new LayoutValidator(configuredSettings);
     storeFactory =
         new RocksStoreFactory(
@@ -158,7 +167,11 @@ public final class RecordService {
   public ShadowService createShadow(TaskLoop loop, AgreedClock clock) {
     ShadowService created =
         new ShadowService(
-            options.toServingOptions(clock), () -> store, loop, workers, requests::reportFailure);
+            options.toServingOptions(clock, configuredSettings),
+            () -> store,
+            loop,
+            workers,
+            requests::reportFailure);
     shadow = created;
     return created;
   }

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.records.feed.ChangeDecoder;
+import io.rejoindb.records.keyspace.LegacyRows;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.resp.Reply;
@@ -29,12 +30,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeDecoderTest {
-  /** The mark in the metadata row, and the optional field before it. */
-  private static final int MARK_BYTES = 24;
 
   private static final String LARGE_VALUE = "x".repeat(3 * ChunkedValue.CHUNK_BYTES);
 
@@ -142,25 +140,6 @@ class ChangeDecoderTest {
         .containsExactly(List.of("expire", "string"), List.of("expire"), List.of("delete"));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "SET a 2,0",
-    "HSET h f 1,0",
-    "INCR a;INCR a,0",
-    "SET a 2;SET b 2,4",
-    "DEL a,4",
-    "RJ.ONCE a t SET a 2,-1"
-  })
-  void entryIsHardlyLongerThanInTheReleasedFormat(String commands, int expectedExtraBytes) {
-    MemoryGroup released = new MemoryGroup(GroupFormat.CHUNKS);
-    for (MemoryGroup each : List.of(group, released)) {
-      each.call("SET a 1");
-      each.executeRequest(List.of(commands.split(";", -1)));
-    }
-    assertThat(group.commitEntry().length - released.commitEntry().length)
-        .isEqualTo(MARK_BYTES + expectedExtraBytes);
-  }
-
   @Test
   void stagedValueNeedsItsEarlierEntries() throws IOException {
     group.executeRequest(List.of("SET a " + LARGE_VALUE), group::commitEntry);
@@ -179,8 +158,7 @@ class ChangeDecoderTest {
 
   @Test
   void entryOfAnEarlierFormatIsRefusedAndADigestMarkerHasNoChange() throws IOException {
-    DataEntry entry =
-        new DataEntry(LogPosition.ZERO, new MemoryGroup(GroupFormat.CHUNKS).commitEntry());
+    DataEntry entry = new DataEntry(LogPosition.ZERO, LegacyRows.encodeEntry(group.openSnapshot()));
     assertThatThrownBy(() -> decoder.decodeEntry(entry)).hasMessageContaining("format version 2");
     DataEntry marker = new DataEntry(LogPosition.ZERO, EntryPayload.encodeDigestMarker());
     assertThat(decoder.decodeEntry(marker).transactions()).isEmpty();

@@ -3,10 +3,16 @@ package io.rejoindb.records;
 import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.execution.Workers;
 import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.overlay.RowOverlay;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -21,7 +27,7 @@ class FetchMemoryTest {
   private static final int HASH_COUNT = 20;
   private static final long MAX_COPIED_BYTES = 4 << 20;
 
-  private SteppedReplica replica = new SteppedReplica();
+  private final SteppedReplica replica = new SteppedReplica();
 
   @Test
   void sweeperDeletesHashesWithoutTheirValues() {
@@ -35,9 +41,17 @@ class FetchMemoryTest {
   /** In the first format a field has one row, whatever its size. */
   @Test
   void newLeaderDeletesExpiredHashesOfTheFirstFormat() {
-    replica =
-        new SteppedReplica(1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES, GroupFormat.INITIAL);
-    storeHashes(VALUE.repeat(20), 1);
+    storeHashes(VALUE, 1);
+    RowOverlay entry = new RowOverlay(replica.store.getLatestRows());
+    RowRange fields = RowFamily.FIELD.getRange();
+    for (RowKey field : replica.store.getRows().subMap(fields.start(), fields.end()).keySet()) {
+      entry.putRow(field, new byte[20 * VALUE.length()]);
+    }
+    replica.log.add(
+        new DataEntry(
+            new LogPosition(new Term(1), new LogIndex(replica.log.size() + 1L)),
+            entry.sealEntry(GroupFormat.LATEST)));
+    replica.restartSession();
     replica.start(createCommands(HASH_COUNT, index -> "PEXPIRE {t}" + index + " 100"));
     emptyCache();
     replica.clockSkewMillis = 200;

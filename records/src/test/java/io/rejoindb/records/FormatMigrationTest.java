@@ -1,5 +1,6 @@
 package io.rejoindb.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
@@ -9,6 +10,7 @@ import io.rejoindb.records.feed.ChangeDecoder;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.row.ChunkedValue;
+import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowRange;
@@ -29,7 +31,7 @@ class FormatMigrationTest {
   private static final String LARGE_VALUE = LargeValueTest.createValue(300_000, 300_000);
   private static final RowRange TAGGED_CHUNKS = SlotRows.listRanges(SlotSet.ALL).getFirst();
 
-  private final MemoryGroup group = new MemoryGroup(GroupFormat.CHUNKS);
+  private final MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
 
   /** Every step is lost once with its leader, and the next leader serves a request before it. */
   @ParameterizedTest
@@ -39,8 +41,9 @@ class FormatMigrationTest {
     MemoryGroup reference = new MemoryGroup(GroupFormat.LATEST);
     writeLargeValues(group);
     writeLargeValues(reference);
+    group.restartOnLegacyRows();
+    group.commitEntry();
     assertThat(group.getRows(TAGGED_CHUNKS)).isEmpty();
-    group.activateLatestFormat();
     LogicalState replayed = LogicalState.readFrom(group.openSnapshot());
     group.log.clear();
 
@@ -75,13 +78,11 @@ class FormatMigrationTest {
       throws IOException {
     writeLargeValues(group);
     LogicalState expected = LogicalState.readFrom(group.openSnapshot());
+    group.restartOnLegacyRows();
     List<DataEntry> log;
     try (TestReplica leader = openReplica(directory.resolve("leader"))) {
       leader.appendEntries(group.log);
-      leader
-          .startServing()
-          .service
-          .requestGroupUpdate(GroupFormat.LATEST, MemoryGroup.SETTINGS.tokenWindowMillis());
+      leader.startServing();
       TestReplica.waitUntil(() -> leader.readSnapshot(SlotRows::canTransferSlots));
       log = leader.getLog();
     }
@@ -104,7 +105,7 @@ class FormatMigrationTest {
   @Test
   void valueThatIsRenamedBehindTheScanIsMigrated() {
     group.call("SET {t}z " + LARGE_VALUE);
-    group.activateLatestFormat();
+    group.restartOnLegacyRows();
     while (group.getRows(TAGGED_CHUNKS).isEmpty()) {
       commitStep();
     }
@@ -115,23 +116,19 @@ class FormatMigrationTest {
     assertThat(group.call("GET {t}a")).isEqualTo(LARGE_VALUE);
   }
 
-  @ParameterizedTest(name = "leader changes: {0}")
-  @ValueSource(booleans = {false, true})
-  void activationDuringStagingLeavesNoUntaggedChunk(boolean changesLeader) {
-    group.executeRequest(
-        List.of("SET a " + LARGE_VALUE),
-        () -> {
-          group.activateLatestFormat();
-          commitSteps();
-          if (changesLeader) {
-            group.startSession();
-          }
-        });
-    group.commitEntry();
+  @Test
+  void valueThatAnEarlierReleaseLeftStagedIsDeleted() {
+    group.call("SET kept " + LARGE_VALUE);
+    group
+        .keyspace
+        .getChunks()
+        .beginStaging(List.of(new LargeValue(1, LARGE_VALUE.getBytes(UTF_8))));
+    group.keyspace.getChunks().stageNextChunk();
+    group.restartOnLegacyRows();
 
     commitSteps();
     assertMigrated();
-    assertThat(group.call("GET a")).isEqualTo(LARGE_VALUE);
+    assertThat(group.call("GET kept")).isEqualTo(LARGE_VALUE);
   }
 
   @ParameterizedTest
@@ -156,8 +153,8 @@ class FormatMigrationTest {
             .toList();
     Reply expected = Reply.preEncode(Reply.array(group.executeRequest(requests)));
     group.call("DEL a {a}1");
-    group.activateLatestFormat();
-    commitSteps();
+    group.restartOnLegacyRows();
+    group.commitEntry();
     group.startSession();
     group.advanceTime(MemoryGroup.SETTINGS.tokenWindowMillis());
 

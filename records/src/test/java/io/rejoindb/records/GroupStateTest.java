@@ -13,6 +13,7 @@ import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.state.GroupState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,28 +30,22 @@ class GroupStateTest {
   @TempDir Path directory;
 
   @Test
-  void largeValuesStartNoFormatAndAreChunkedOnlyAfterTheActivation() throws IOException {
+  void firstLeaderRaisesTheFormatAndRecordsItsSettingsWithoutARequest() throws IOException {
     try (TestReplica leader = openReplica("leader", 1).startServing()) {
-      TestConnection client = leader.connect();
-      client.call("SET a " + LARGE_VALUE);
-      client.call("APPEND a y");
-      client.call("HSET b f " + LARGE_VALUE);
-      assertThat(leader.countRows(RowFamily.CHUNK)).isZero();
-      assertThat(listFormats(leader)).containsOnly(1);
+      TestReplica.waitUntil(() -> leader.service.findGroupState().settings() != null);
+      assertThat(leader.service.findGroupState())
+          .isEqualTo(new GroupState(GroupFormat.EARLIEST_WRITTEN, createSettings(1)));
 
-      activateFormat(leader);
-      assertThat(client.call("GET a")).isEqualTo(LARGE_VALUE + "y");
-      assertThat(client.call("HGET b f")).isEqualTo(LARGE_VALUE);
-      client.call("SET a " + LARGE_VALUE);
-      client.call("SET c 1");
+      leader.connect().call("SET a " + LARGE_VALUE);
       assertThat(leader.countRows(RowFamily.CHUNK)).isEqualTo(2);
-      assertThat(listFormats(leader)).isSorted().containsOnly(1, GroupFormat.LATEST.number());
+      assertThat(listFormats(leader)).containsOnly(GroupFormat.EARLIEST_WRITTEN.number());
     }
   }
 
   @Test
   void formatFollowsLogOrderAndIsLostWithAnUncommittedActivation() throws IOException {
     try (TestReplica leader = openReplica("leader", 1).startServing()) {
+      leader.connect().call("SET a 0");
       leader.setCommitHeld(true);
       leader.service.requestGroupUpdate(GroupFormat.LATEST, WINDOW_MILLIS);
       TestReplica.waitUntil(() -> leader.getUncommittedCount() > 0);
@@ -58,14 +53,14 @@ class GroupStateTest {
       leader.setCommitHeld(false);
       TestConnection client = leader.startServing().connect();
       client.call("SET a 1");
-      assertThat(listFormats(leader)).containsOnly(1);
+      assertThat(listFormats(leader)).containsOnly(GroupFormat.EARLIEST_WRITTEN.number());
 
       leader.setApplyHeld(true);
       leader.service.requestGroupUpdate(GroupFormat.LATEST, WINDOW_MILLIS);
       client.call("SET a 2");
       client.call("SET a 3");
       assertThat(listFormats(leader)).endsWith(GroupFormat.LATEST.number());
-      assertThat(leader.service.findGroupState().format()).isEqualTo(GroupFormat.INITIAL);
+      assertThat(leader.service.findGroupState().format()).isEqualTo(GroupFormat.EARLIEST_WRITTEN);
     }
   }
 
@@ -102,8 +97,11 @@ class GroupStateTest {
 
   @Test
   void storedKeysContradictAnotherLayoutBeforeTheActivation() throws IOException {
-    try (TestReplica leader = openReplica("leader", 1).startServing()) {
-      leader.connect().call("SET a 1");
+    MemoryGroup legacy = new MemoryGroup(GroupFormat.LATEST);
+    legacy.call("SET a 1");
+    legacy.restartOnLegacyRows();
+    try (TestReplica leader = openReplica("leader", 1)) {
+      leader.appendEntries(legacy.log);
       assertCatchUpFails(leader, 2, "a key in slot 15495");
     }
     openReplica("leader", 1).close();

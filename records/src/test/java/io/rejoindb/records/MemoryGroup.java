@@ -20,6 +20,7 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.LegacyRows;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.HashSlots;
@@ -28,7 +29,6 @@ import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.memory.MemoryRowStore;
 import io.rejoindb.store.overlay.RowOverlay;
-import io.rejoindb.store.state.GroupState;
 import io.rejoindb.store.state.RowView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,7 +50,7 @@ final class MemoryGroup {
   KeyspaceWriter keyspace;
   long timeMillis = 1_800_000_000_000L;
 
-  private final MemoryRowStore store;
+  private MemoryRowStore store;
   private RowOverlay overlay;
 
   MemoryGroup(GroupFormat format) {
@@ -63,21 +63,25 @@ final class MemoryGroup {
     overlay = new RowOverlay(store.tryOpenResidentRows());
     History history = History.createInitial(new HistoryId(new UUID(0, 0)));
     keyspace = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT);
+    keyspace.raiseEarlierFormat(SETTINGS);
     keyspace.getChunks().endStaging();
     keyspace.beginEntry(AgreedTime.ofMillis(timeMillis), 0);
   }
 
   /** Commits the open entry, opens the next, and returns the payload. */
   byte[] commitEntry() {
-    LogPosition position = new LogPosition(new Term(1), store.getAppliedIndex().next());
-    log.add(new DataEntry(position, keyspace.sealEntry()));
+    applyPayload(keyspace.sealEntry());
+    overlay.releaseOldestEntry();
+    return log.getLast().payload();
+  }
+
+  private void applyPayload(byte[] payload) {
+    log.add(new DataEntry(new LogPosition(new Term(1), store.getAppliedIndex().next()), payload));
     try {
       store.applyEntry(log.getLast());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    overlay.releaseOldestEntry();
-    return log.getLast().payload();
   }
 
   void advanceTime(long elapsedMillis) {
@@ -86,10 +90,14 @@ final class MemoryGroup {
     keyspace.beginEntry(AgreedTime.ofMillis(timeMillis), elapsedMillis);
   }
 
-  void activateLatestFormat() {
+  /** Replaces the log by one entry of format 2 with the same records, and starts a session. */
+  void restartOnLegacyRows() {
     commitEntry();
-    keyspace.updateGroupState(new GroupState(GroupFormat.LATEST, SETTINGS));
-    commitEntry();
+    byte[] payload = LegacyRows.encodeEntry(openSnapshot());
+    store = new MemoryRowStore(Map.of(), LogIndex.ZERO, () -> false);
+    log.clear();
+    applyPayload(payload);
+    startSession();
   }
 
   /** Executes {@code command} in an entry that is then committed. */

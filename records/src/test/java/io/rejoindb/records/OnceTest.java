@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -130,7 +129,7 @@ class OnceTest extends ServingFixture {
   void keepsATokenBeyondItsOwnWindowWithoutReplicatedSettings() throws IOException {
     Duration window = Duration.ofMillis(10);
     try (TestReplica replica =
-        new TestReplica(directory.resolve("short"), TokenPolicy.createUnreplicated(window))) {
+        new TestReplica(directory.resolve("short"), TokenPolicy.createForServer(window))) {
       TestConnection connection = replica.startServing().connect();
       long startNanos = System.nanoTime();
       advanceAgreedTimeUntil(
@@ -138,28 +137,6 @@ class OnceTest extends ServingFixture {
           () -> {
             assertThat(connection.call("RJ.ONCE a token INCR a")).isEqualTo("1");
             return System.nanoTime() - startNanos > window.multipliedBy(30).toNanos();
-          });
-    }
-  }
-
-  @Test
-  void forgetsTokensPastTheirWindowOnlyFromTheMinimumSizeOn() throws IOException {
-    TokenPolicy policy = new TokenPolicy(Duration.ofMillis(10), 1 << 20, 1000, Duration.ZERO);
-    try (TestReplica replica = new TestReplica(directory.resolve("short"), policy)) {
-      TestConnection connection = replica.startServing().connect();
-      long startNanos = System.nanoTime();
-      advanceAgreedTimeUntil(
-          replica,
-          () -> {
-            assertThat(connection.call("RJ.ONCE a token INCR a")).isEqualTo("1");
-            return System.nanoTime() - startNanos > policy.window().multipliedBy(30).toNanos();
-          });
-
-      advanceAgreedTimeUntil(
-          replica,
-          () -> {
-            connection.call("RJ.ONCE b " + UUID.randomUUID() + " INCR b");
-            return connection.call("RJ.ONCE a token INCR a").equals("2");
           });
     }
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.platform.memory.MemoryBudget;
@@ -335,18 +334,6 @@ class SlotMoveTest {
     assertRefused(source.startMove(SlotSet.ALL, third), "already in move " + moveId);
     assertThat(source.startMove(SLOTS, target)).isEqualTo(RequestResult.accept(moveId.toString()));
     assertThat(source.getOwnership()).isEqualTo(before);
-  }
-
-  @Test
-  void groupOfAnEarlierFormatIsNeitherSourceNorTargetAndReportsItsConfiguredSlots() {
-    third.startReplica(GroupFormat.CHUNKS);
-    third.replica.restartSession();
-    assertRefused(source.startMove(SLOTS, third), "group 2 has format 2");
-    assertRefused(third.startMove(SLOTS, source), "group 2 has format 2");
-
-    source.forceRecover(source.replica.log.size());
-    assertThat(source.call("SET {t} v")).isEqualTo("OK");
-    assertThat(third.replica.store.getFormat()).isEqualTo(GroupFormat.CHUNKS);
   }
 
   @Test

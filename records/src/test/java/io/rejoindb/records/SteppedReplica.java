@@ -107,7 +107,8 @@ final class SteppedReplica implements ServingPort, Workers {
           return new AgreedTime(reachedMillis, reachedMillis + uncertaintyMillis);
         };
     ServingOptions options =
-        new ServingOptions(MAX_QUEUE_DELAY, maxLoopWorkBytes, TokenPolicy.DEFAULT, clock);
+        new ServingOptions(
+            MAX_QUEUE_DELAY, maxLoopWorkBytes, TokenPolicy.DEFAULT, clock, MemoryGroup.SETTINGS);
     service =
         new RequestService(
             options,

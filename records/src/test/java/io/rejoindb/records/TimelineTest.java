@@ -1,21 +1,15 @@
 package io.rejoindb.records;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.execution.ServingOptions;
-import io.rejoindb.records.feed.FeedCursor;
-import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
-import io.rejoindb.store.state.GroupState;
 import java.time.Duration;
-import java.util.Base64;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The group continues from an earlier log in the same history and term, and outgrows the loss. */
 class TimelineTest {
@@ -63,49 +57,15 @@ class TimelineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cursor from before format 5 has only a term and an index",
-      withExceptions = AssertionError.class)
-  void cursorWithoutAMarkIsRefusedAfterARollback() {
+  void firstCursorOfAGroupInAnEarlierFormatDetectsARollback() {
+    group.startReplica(GroupFormat.SLOT_TAGS);
     int keptEntryCount = group.replica.log.size();
-    String startCursor = cluster.readBatch(group, "NOW").cursor();
-    var lost =
-        (FeedCursor.Stream)
-            FeedCursorCodec.parseCursor(writeAndRead(startCursor).getBytes(US_ASCII));
-    String unmarkedCursor =
-        FeedCursorCodec.formatCursor(
-            new FeedCursor.Stream(
-                lost.group(),
-                lost.streamRevision(),
-                lost.historyId(),
-                lost.position(),
-                EntryMark.NONE,
-                lost.stagingStart(),
-                lost.slots(),
-                null));
+    String cursor = writeAndRead(cluster.readBatch(group, "NOW").cursor());
 
     group.rollBack(keptEntryCount);
     writeInNewSession();
 
-    assertThat(TestConnection.format(cluster.callFeed(group, unmarkedCursor)))
-        .contains("CURSORINVALID");
-  }
-
-  @Test
-  void cursorKeepsVersionOneUntilTheGroupHasMarks() {
-    group.startReplica(GroupFormat.SLOT_TAGS);
-    String cursor = writeAndRead(cluster.readBatch(group, "NOW").cursor());
-    assertThat(readVersion(cursor)).isEqualTo(1);
-    assertThat(getTimeline().last()).isEqualTo(EntryMark.NONE);
-
-    group.replica.service.requestGroupState(
-        new GroupState(GroupFormat.ENTRY_MARKS, MemoryGroup.SETTINGS));
-
-    assertThat(readVersion(writeAndRead(cursor))).isEqualTo(2);
-  }
-
-  private static int readVersion(String cursor) {
-    return Base64.getUrlDecoder().decode(cursor)[Integer.BYTES];
+    assertThat(TestConnection.format(cluster.callFeed(group, cursor))).contains("CURSORINVALID");
   }
 
   private void writeInNewSession() {

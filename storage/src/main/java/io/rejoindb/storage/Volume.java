@@ -157,7 +157,7 @@ public final class Volume implements ImageProvider, Closeable {
 
   /**
    * Applies committed entries. Only those of a term that this process leads may precede their
-   * append, and only if {@link #canApplyBeforeSync}.
+   * append.
    */
   public void applyEntries(List<LogEntry> entries) throws IOException {
     root.raiseFormat(stores.readFormat(entries));
@@ -170,11 +170,6 @@ public final class Volume implements ImageProvider, Closeable {
       return formatScanner.scanFormat(
           shared.getLog(), shared.getStore().getAppliedState().position(), stores);
     }
-  }
-
-  /** Release 0.1.0 takes a store that is ahead of its log for corrupt. Does not block. */
-  public boolean canApplyBeforeSync() {
-    return !root.allowsFirstRelease();
   }
 
   /**

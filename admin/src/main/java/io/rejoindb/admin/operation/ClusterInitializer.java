@@ -85,18 +85,12 @@ public final class ClusterInitializer {
     }
     try (BootstrapFile file = BootstrapFile.open(client.getConfig(), batch)) {
       new ClusterInitializer(client, file).createGroups(groups, poller);
-      if (batch.firstId() == 0) {
-        // A spent file refuses a second init, whereas add-groups repeats this step by itself.
-        GroupUpdater.initializeGroups(client, groups, poller);
-      }
+      GroupUpdater.initializeGroups(client, groups, poller);
       file.markSpent();
     } catch (IOException e) {
       throw new AdminException(
           "init must be able to update " + client.getConfig().getBootstrapFile(batch) + ": " + e,
           e);
-    }
-    if (batch.firstId() > 0) {
-      GroupUpdater.initializeGroups(client, groups, poller);
     }
     return client.waitUntil(groups, GroupStatus::available, poller);
   }

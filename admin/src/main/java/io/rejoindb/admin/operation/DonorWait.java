@@ -80,7 +80,7 @@ final class DonorWait {
         .findFirst();
   }
 
-  /** Returns the logs that donors offer to the group. Earlier builds do not report them. */
+  /** Returns the logs that donors offer to the group. */
   Stream<RequiredLog> streamOfferedLogs(List<GroupView> views) {
     return streamRefusingProcesses(views)
         .flatMap(status ->

@@ -84,9 +84,6 @@ public final class GroupAdder {
     GroupBatch batch = layout.getBatches().getLast();
     if (findPendingBatch(client.getConfig()).isPresent()) {
       ClusterInitializer.initialize(client, batch, poller);
-    } else if (batch.firstId() > 0) {
-      GroupUpdater.initializeGroups(
-          client, batch.getGroups().stream().filter(layout::hasGroup).toList(), poller);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.rejoindb.admin.operation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
@@ -17,7 +18,6 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -51,7 +51,7 @@ public final class GroupUpdater {
 
   /**
    * Activates the cluster's format in new groups. It waits for no member, since a witness may start
-   * later, and skips a group in which an earlier build runs.
+   * later, and gives a group in which the previous release runs that release's format.
    */
   static void initializeGroups(AdminClient client, List<GroupId> groups, Poller poller) {
     new GroupUpdater(client, Mode.INITIALIZE, selectInitialFormat(client, groups))
@@ -75,12 +75,12 @@ public final class GroupUpdater {
             .flatMap(view -> view.getResponders().stream())
             .flatMap(responder -> responder.observation().findConfiguration().stream())
             .anyMatch(configuration -> GroupFormat.LATEST.equals(configuration.activeFormat()));
-    return isFinalized ? GroupFormat.LATEST : GroupFormat.ENTRY_MARKS;
+    return isFinalized ? GroupFormat.LATEST : GroupFormat.EARLIEST_WRITTEN;
   }
 
   /**
    * Activates the latest format in each group, once all its members, witnesses included, run a
-   * build that supports it, and no replica of any group runs release 0.1.0.
+   * build that supports it.
    *
    * @throws AdminException at the timeout
    */
@@ -91,7 +91,7 @@ public final class GroupUpdater {
   /**
    * Gives each group the token window of the client's configuration.
    *
-   * @throws AdminException at the timeout, or if a group has no replicated settings
+   * @throws AdminException at the timeout
    */
   public static void applyConfig(AdminClient client, Poller poller) {
     new GroupUpdater(client, Mode.APPLY_CONFIG).updateGroups(poller);
@@ -105,13 +105,6 @@ public final class GroupUpdater {
     List<GroupId> pendingGroups = groups;
     while (true) {
       List<GroupView> views = client.observeGroups(pendingGroups);
-      Optional<MemberName> outdatedName = findReplicaWithoutSurveys(views);
-      if (mode == Mode.FINALIZE_UPGRADE && outdatedName.isPresent()) {
-        poller.waitFor(
-            "the upgrade of every group: %s runs a build without format %s"
-                .formatted(outdatedName.get(), targetFormat));
-        continue;
-      }
       Iterator<Optional<String>> results = Parallel.map(views, this::updateGroup).iterator();
       TreeMap<GroupId, String> obstacles = new TreeMap<>();
       pendingGroups.forEach(group -> results.next().ifPresent(text -> obstacles.put(group, text)));
@@ -126,74 +119,50 @@ public final class GroupUpdater {
     }
   }
 
-  /**
-   * From {@link GroupFormat#SLOT_TAGS} on, a recovered group waits until the leaders of all others
-   * confirm its slots, which a build without that format cannot do.
-   */
-  private static Optional<MemberName> findReplicaWithoutSurveys(List<GroupView> views) {
-    return views.stream()
-        .flatMap(view -> view.findDataObservations(replica -> replica.status() != null).stream())
-        .filter(replica ->
-            !replica.findSupportedFormat().orElseThrow().isAtLeast(GroupFormat.SLOT_TAGS))
-        .map(Observation::name)
-        .findFirst();
-  }
-
   /** Sends the update if it is due. Returns why the group is not done, or nothing if it is. */
   private Optional<String> updateGroup(GroupView view) {
     GroupView.Responder leader = view.findLeader().orElse(null);
     if (leader == null || view.findConfirmedCommitIndex().isEmpty()) {
       return Optional.of("group " + view.group() + " has no leader with a majority");
     }
-    if (mode == Mode.INITIALIZE
-        && view.getResponders().stream().anyMatch(process -> isOutdated(process.observation()))) {
-      return Optional.empty();
-    }
-    Optional<ProcessConfiguration> applied = leader.observation().findConfiguration();
-    GroupSettings settings = applied.map(ProcessConfiguration::groupSettings).orElse(null);
-    GroupFormat format =
-        applied.map(ProcessConfiguration::activeFormat).orElse(GroupFormat.INITIAL);
+    ProcessConfiguration applied = leader.observation().findConfiguration().orElseThrow();
+    GroupSettings settings = applied.groupSettings();
+    GroupFormat format = requireNonNullElse(applied.activeFormat(), GroupFormat.INITIAL);
+    long currentWindowMillis = settings == null ? tokenWindowMillis : settings.tokenWindowMillis();
     if (mode == Mode.APPLY_CONFIG) {
-      if (settings == null) {
-        throw new AdminException(
-            "group " + view.group() + " has no replicated settings; run finalize-upgrade first");
-      }
-      return settings.tokenWindowMillis() == tokenWindowMillis
+      return settings != null && currentWindowMillis == tokenWindowMillis
           ? Optional.empty()
-          : Optional.of(sendUpdate(view, leader, format, tokenWindowMillis));
+          : Optional.of(
+              sendUpdate(
+                  view, leader, format.max(GroupFormat.EARLIEST_WRITTEN), tokenWindowMillis));
     }
-    // Only a finalization, which checks every member, raises the format of an initialized group.
-    if (format.isAtLeast(mode == Mode.INITIALIZE ? GroupFormat.SLOT_TAGS : targetFormat)) {
+    if (mode == Mode.INITIALIZE) {
+      boolean hasOutdatedProcess =
+          view.getResponders().stream().anyMatch(process -> isOutdated(process.observation()));
+      GroupFormat initialFormat = hasOutdatedProcess ? GroupFormat.EARLIEST_WRITTEN : targetFormat;
+      return format.isAtLeast(initialFormat)
+          ? Optional.empty()
+          : Optional.of(sendUpdate(view, leader, initialFormat, currentWindowMillis));
+    }
+    if (format.isAtLeast(targetFormat)) {
       return Optional.empty();
     }
-    if (mode == Mode.FINALIZE_UPGRADE) {
-      for (Seat seat : view.getSeats()) {
-        Optional<String> obstacle = findObstacle(view, seat, settings == null);
-        if (obstacle.isPresent()) {
-          return obstacle.map(text -> seat.name() + " " + text);
-        }
+    for (Seat seat : view.getSeats()) {
+      Optional<String> obstacle = findObstacle(view, seat);
+      if (obstacle.isPresent()) {
+        return obstacle.map(text -> seat.name() + " " + text);
       }
     }
-    return Optional.of(
-        sendUpdate(
-            view,
-            leader,
-            targetFormat,
-            settings == null ? tokenWindowMillis : settings.tokenWindowMillis()));
+    return Optional.of(sendUpdate(view, leader, targetFormat, currentWindowMillis));
   }
 
-  private Optional<String> findObstacle(GroupView view, Seat seat, boolean recordsSettings) {
+  private Optional<String> findObstacle(GroupView view, Seat seat) {
     if (seat.isAbsent() || view.findOccupant(seat).isEmpty()) {
       return Optional.of("does not answer as an admitted member");
     }
-    Observation observation = view.findOccupant(seat).orElseThrow().observation();
-    if (isOutdated(observation)) {
-      return Optional.of("runs a build without format " + GroupFormat.LATEST);
-    }
-    return observation
-        .findConfiguration()
-        .filter(local -> recordsSettings && local.tokenWindowMillis() != tokenWindowMillis)
-        .map(_ -> "has another records.token_window than " + client.getConfig().getFile());
+    return isOutdated(view.findOccupant(seat).orElseThrow().observation())
+        ? Optional.of("runs a build without format " + GroupFormat.LATEST)
+        : Optional.empty();
   }
 
   private boolean isOutdated(Observation observation) {

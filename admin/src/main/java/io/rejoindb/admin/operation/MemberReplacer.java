@@ -12,7 +12,6 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -108,7 +107,7 @@ public final class MemberReplacer {
 
   /**
    * Returns the remaining members that, on a rolled-back volume, would let {@code oldName} complete
-   * a recovery. Other groups prevent that with their watermarks, and earlier builds report no list.
+   * a recovery. Other groups prevent that with their watermarks.
    */
   private static List<MemberName> listMembersWithoutSuccessor(
       GroupView view, MemberName oldName, MemberName newName) {
@@ -119,9 +118,7 @@ public final class MemberReplacer {
         .findDataObservations(observation ->
             !observation.name().equals(oldName)
                 && observation
-                    .findConfiguration()
-                    .filter(process -> process.supportedFormat().isAtLeast(GroupFormat.ENTRY_MARKS))
-                    .flatMap(_ -> observation.findCore(view.group()))
+                    .findCore(view.group())
                     .filter(core -> !core.report().addedMembers().contains(newName))
                     .isPresent())
         .stream()

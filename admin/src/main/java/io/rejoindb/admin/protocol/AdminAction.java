@@ -269,7 +269,7 @@ public sealed interface AdminAction {
     public UpdateGroup {
       requireNonNull(membershipPosition, "membership_position is missing");
       Settings.checkTokenWindow(Duration.ofMillis(tokenWindowMillis));
-      if (!requireNonNull(format, "format is missing").isAtLeast(GroupFormat.GROUP_SETTINGS)
+      if (!requireNonNull(format, "format is missing").isAtLeast(GroupFormat.EARLIEST_WRITTEN)
           || !GroupFormat.LATEST.isAtLeast(format)) {
         throw new IllegalArgumentException("this build cannot activate format " + format);
       }

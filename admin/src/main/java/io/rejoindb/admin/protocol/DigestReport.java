@@ -6,7 +6,7 @@ import io.rejoindb.consensus.model.LogIndex;
  * What one replica says about its records at a digest marker.
  *
  * @param detail a data member's SHA-256 in hexadecimal if the state is {@code COMPUTED}, else text
- * @param filesVerified whether its files were read and are intact; absent from earlier builds
+ * @param filesVerified whether its files were read and are intact
  */
 public record DigestReport(
     State state, LogIndex index, String detail, long rowCount, boolean filesVerified) {

@@ -97,7 +97,7 @@ public final class Json {
     }
   }
 
-  /** Keeps the name that {@link Report#admission} has in the status of release 0.1.0. */
+  /** Keeps the name that {@link Report#admission} has in the released status format. */
   private static String translateName(Field field) {
     return field.getDeclaringClass() == Report.class && field.getName().equals("admission")
         ? "tenure"

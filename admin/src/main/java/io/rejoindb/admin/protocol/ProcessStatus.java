@@ -15,13 +15,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detail why the process is in {@code state}, such as who holds the lock or owns the volume
  * @param cores one entry for each group whose consensus core runs in the process
- * @param traffic null from a witness, and from release 0.1.0
- * @param usage null until it has been measured, and from release 0.1.0
- * @param configuration null from release 0.1.0
- * @param slots null from a witness, and from release 0.1.0
- * @param corruptLog null unless the volume's data has replaced corrupt data, and from earlier
- *     builds
- * @param foreignVolume null unless a refused volume's owner is known, and from earlier builds
+ * @param traffic null from a witness
+ * @param usage null until it has been measured
+ * @param slots null from a witness
+ * @param corruptLog null unless the volume's data has replaced corrupt data
+ * @param foreignVolume null unless a refused volume's owner is known
  */
 public record ProcessStatus(
     MemberName name,
@@ -31,7 +29,7 @@ public record ProcessStatus(
     @Nullable SnapshotCopy snapshotCopy,
     @Nullable RecentTraffic traffic,
     @Nullable ResourceUsage usage,
-    @Nullable ProcessConfiguration configuration,
+    ProcessConfiguration configuration,
     @Nullable SlotsReport slots,
     @Nullable SetAsideLog corruptLog,
     @Nullable ForeignVolume foreignVolume) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param readCountsByMicros successful reads, by the upper bound of their latency bucket
  * @param errorCount the replies {@code NOTAPPLIED} and {@code UNKNOWNOUTCOME}
  * @param servingMillis the part of the window since the process last started to serve; null if it
- *     never has, and from earlier builds
+ *     never has
  */
 public record RecentTraffic(
     long windowMillis,

@@ -55,12 +55,7 @@ public record Observation(
 
   /** Returns the highest format of the process's build, if it answered. */
   public Optional<GroupFormat> findSupportedFormat() {
-    return status == null
-        ? Optional.empty()
-        : Optional.of(
-            findConfiguration()
-                .map(ProcessConfiguration::supportedFormat)
-                .orElse(GroupFormat.CHUNKS));
+    return findConfiguration().map(ProcessConfiguration::supportedFormat);
   }
 
   /** Returns whether the volume's data has replaced corrupt data, which is set aside. */

@@ -56,7 +56,13 @@ class GroupUpdaterTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 5})
   void waitsForAnEarlierBuild(int processIndex) {
-    getProcess(processIndex).configuration = null;
+    getProcess(processIndex).configuration =
+        new ProcessConfiguration(
+            GroupFormat.ENTRY_MARKS,
+            new ClusterDimensions(1, 5, 1),
+            WINDOW_MILLIS,
+            GroupFormat.ENTRY_MARKS,
+            null);
     assertFinalizationWaits(
         getProcess(processIndex).name + " runs a build without format " + GroupFormat.LATEST);
   }
@@ -69,24 +75,9 @@ class GroupUpdaterTest {
   }
 
   @Test
-  void waitsForAnotherGroupThatCannotConfirmSlots(@TempDir Path clusterDirectory)
-      throws IOException {
-    cluster = FakeCluster.createHealthy(clusterDirectory, 2);
-    cluster.getProcesses(GROUP).forEach(process -> configureProcess(process, 2, WINDOW_MILLIS));
-
-    assertFinalizationWaits("orders-1-0 runs a build without format");
-  }
-
-  @Test
   void waitsForAProcessThatHoldsNoSeat() {
     getProcess(3).restart();
     assertFinalizationWaits("orders-0-3 does not answer as an admitted member");
-  }
-
-  @Test
-  void recordsNoTokenWindowOnWhichMembersDisagree() {
-    configureProcess(getProcess(3), 1, 2 * WINDOW_MILLIS);
-    assertFinalizationWaits("orders-0-3 has another records.token_window");
   }
 
   @Test
@@ -116,11 +107,10 @@ class GroupUpdaterTest {
   }
 
   @Test
-  void applyConfigNeverStartsAFormat() {
-    assertThatThrownBy(
-            () -> GroupUpdater.applyConfig(cluster.client, FakeCluster.createPoller(Duration.ZERO)))
-        .hasMessageContaining("run finalize-upgrade first");
-    assertThat(cluster.sentActions).isEmpty();
+  void applyConfigDoesNotFinalizeTheUpgrade() {
+    GroupUpdater.applyConfig(cluster.client, FakeCluster.createPoller(Duration.ofMinutes(1)));
+
+    assertThat(getProcess(0).configuration.activeFormat()).isEqualTo(GroupFormat.ENTRY_MARKS);
   }
 
   @ParameterizedTest
@@ -145,7 +135,7 @@ class GroupUpdaterTest {
         cluster.client, List.of(addedGroup), FakeCluster.createPoller(Duration.ofMinutes(1)));
 
     assertThat(cluster.getProcess("orders-1-0").configuration.activeFormat())
-        .isEqualTo(isFinalized ? GroupFormat.LATEST : GroupFormat.SLOT_TAGS);
+        .isEqualTo(isFinalized ? GroupFormat.LATEST : GroupFormat.ENTRY_MARKS);
   }
 
   @Test
@@ -163,11 +153,10 @@ class GroupUpdaterTest {
     assertThatThrownBy(() -> finalizeUpgrade(Duration.ZERO))
         .hasMessageContaining("orders-1-3 does not answer");
 
-    GroupUpdater.initializeGroups(
-        cluster.client, addedGroups, FakeCluster.createPoller(Duration.ofMinutes(1)));
+    GroupAdder.createGroups(cluster.client, FakeCluster.createPoller(Duration.ofMinutes(1)));
 
     assertThat(cluster.getProcess("orders-1-0").configuration.activeFormat())
-        .isEqualTo(GroupFormat.SLOT_TAGS);
+        .isEqualTo(GroupFormat.ENTRY_MARKS);
   }
 
   private void assertFinalizationWaits(String expectedReason) {

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
-import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -34,6 +32,7 @@ class MemberReplacerTest {
   void findsANewProcessThroughTheAddressTemplate() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.startUnlistedProcess(NEW_NAME);
+    cluster.getProcesses(GROUP).forEach(process -> process.addedMembers = List.of(NEW_NAME));
 
     new MemberReplacer(cluster.client)
         .replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
@@ -45,6 +44,7 @@ class MemberReplacerTest {
   void waitsUntilTheMembersOfASingleGroupListTheNewName() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.startUnlistedProcess(NEW_NAME);
+    cluster.getProcesses(GROUP).forEach(process -> process.addedMembers = List.of(NEW_NAME));
 
     assertReplacementWaitsForAddressFiles(cluster, OLD_NAME, NEW_NAME);
   }
@@ -53,6 +53,7 @@ class MemberReplacerTest {
   void waitsUntilTheMembersOfASingleGroupListAReturningInitialName() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.startUnlistedProcess(NEW_NAME);
+    cluster.getProcesses(GROUP).forEach(process -> process.addedMembers = List.of(NEW_NAME));
     new MemberReplacer(cluster.client)
         .replaceMember(OLD_NAME, NEW_NAME, FakeCluster.createPoller(Duration.ofSeconds(20)));
     cluster.getProcess(OLD_NAME.value()).wipe();
@@ -64,9 +65,6 @@ class MemberReplacerTest {
   private static void assertReplacementWaitsForAddressFiles(
       FakeCluster cluster, MemberName predecessor, MemberName successor) {
     for (FakeProcess process : cluster.getProcesses(GROUP)) {
-      process.configuration =
-          new ProcessConfiguration(
-              GroupFormat.LATEST, cluster.config.getLayout().getDimensions(), 1, null, null);
       process.addedMembers = process.name.equals(predecessor) ? List.of() : List.of(successor);
     }
     FakeProcess outdated = cluster.getProcess("orders-0-3");
@@ -89,6 +87,7 @@ class MemberReplacerTest {
   void aRepeatedCommandSucceedsOnlyWithTheReplacedName() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.startUnlistedProcess(NEW_NAME);
+    cluster.getProcesses(GROUP).forEach(process -> process.addedMembers = List.of(NEW_NAME));
     MemberReplacer replacer = new MemberReplacer(cluster.client);
     Poller poller = FakeCluster.createPoller(Duration.ofSeconds(20));
 
@@ -110,6 +109,7 @@ class MemberReplacerTest {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 2);
     MemberName nextName = new MemberName("orders-0-6");
     cluster.startUnlistedProcess(NEW_NAME);
+    cluster.getProcesses(GROUP).forEach(process -> process.addedMembers = List.of(NEW_NAME));
     MemberReplacer replacer = new MemberReplacer(cluster.client);
     Poller poller = FakeCluster.createPoller(Duration.ofSeconds(20));
     replacer.replaceMember(OLD_NAME, NEW_NAME, poller);

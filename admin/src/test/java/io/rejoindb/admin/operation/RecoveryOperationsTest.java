@@ -10,17 +10,11 @@ import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus.SetAsideLog;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
-import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.StatusFailure;
-import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.config.SlotMove;
-import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -33,14 +27,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class RecoveryOperationsTest {
   private static final GroupId GROUP = new GroupId(0);
@@ -146,54 +137,10 @@ class RecoveryOperationsTest {
   }
 
   @Test
-  void forcesNoRecoveryFromAnEarlierFormatAfterAMove(@TempDir Path otherDirectory)
-      throws IOException {
-    FakeCluster twoGroups = new FakeCluster(otherDirectory, new ClusterLayout("orders", 2, 5, 1));
-    SlotOwnership empty = SlotOwnership.createInitial(List.of());
-    SlotSet slots = SlotSet.ofRange(0, 9);
-    UUID id = new UUID(0, 1);
-    SlotMove completeImport =
-        new SlotMove(id, slots, GROUP, new HistoryId(id), 1, SlotMove.Step.READY, 1);
-
-    for (SlotOwnership ownership :
-        List.of(empty.withMove(completeImport), empty.assignSlots(slots, 1, null))) {
-      twoGroups.getProcess("orders-1-0").slots =
-          new SlotsReport(new GroupId(1), false, ownership, List.of());
-      assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
-          .hasMessageContaining("slots of the group have moved");
-    }
-
-    List.of("orders-1-0", "orders-1-1", "orders-1-2").forEach(twoGroups::stopProcess);
-    assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
-        .hasMessageContaining("group 1 needs a leader first");
-  }
-
-  @Test
-  void forcesNoRecoveryFromAnEarlierFormatWhileAnotherGroupHasNoLeader(@TempDir Path otherDirectory)
-      throws IOException {
-    FakeCluster twoGroups = FakeCluster.createHealthy(otherDirectory, 2);
-    twoGroups.loseQuorum(new GroupId(1), "orders-1-4");
-
-    assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
-        .hasMessageContaining("group 1 needs a leader first");
-    prepareSource(twoGroups, GROUP, new GroupId(1));
-  }
-
-  @Test
   void acceptsALogInTheMoveFormatBesideARebuiltStore() {
     rebuildStores(GROUP, MoveFormat.PRESENT);
 
     assertThatCode(() -> prepareSource(cluster, GROUP)).doesNotThrowAnyException();
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"PRESENT", "UNKNOWN"})
-  void forcesNoRecoveryFromAnEarlierFormatIfAnUnappliedLogMayHaveMoves(MoveFormat logFormat) {
-    cluster.getProcesses(GROUP).forEach(process -> process.configuration = null);
-    rebuildStores(new GroupId(1), logFormat);
-
-    assertThatThrownBy(() -> prepareSource(cluster, GROUP, new GroupId(1)))
-        .hasMessageContaining("group 1 needs a leader first");
   }
 
   @Test
@@ -292,16 +239,6 @@ class RecoveryOperationsTest {
         new ProcessConfiguration(
             GroupFormat.LATEST, cluster.config.getLayout().getDimensions(), 1, format, null);
     cluster.getProcesses(group).forEach(process -> process.configuration = configuration);
-  }
-
-  @Test
-  void forcesNoRecoveryFromAnEarlierFormatWithAnOutdatedConfiguration(@TempDir Path otherDirectory)
-      throws IOException {
-    FakeCluster twoGroups = FakeCluster.createHealthy(otherDirectory, 2);
-    twoGroups.slotUsage = new SlotUsageReport(9, List.of());
-
-    assertThatThrownBy(() -> prepareSource(twoGroups, GROUP))
-        .hasMessageContaining("group-changes is outdated");
   }
 
   @Test

@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StateVerifierTest {
   @TempDir Path directory;
 
-  /** Earlier builds check no files, and their reports lack the field. */
   @ParameterizedTest
   @CsvSource({"'', INCOMPLETE", "', \"files_verified\": true', IDENTICAL"})
   void equalDigestsSufficeOnlyWithVerifiedFiles(String field, StateVerifier.Verdict expected)

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
-import io.rejoindb.admin.operation.GroupAdder;
 import io.rejoindb.admin.operation.GroupRemover;
 import io.rejoindb.admin.operation.MemberReplacer;
 import io.rejoindb.admin.operation.SlotClaims;
@@ -35,7 +34,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -89,17 +87,6 @@ class SlotOperationsTest {
 
     assertThatThrownBy(() -> planMove(SLOTS, TARGET))
         .hasMessageContainingAll("needs 257 MiB free", "orders-1-3 has 256 MiB");
-  }
-
-  @Test
-  void refusesToMoveOrGrowWhileAnyGroupRunsTheEarlierRelease() {
-    cluster.getProcess("orders-2-0").configuration = null;
-
-    assertThatThrownBy(() -> planMove(SLOTS, TARGET)).hasMessageContaining("finalize-upgrade");
-    assertThatThrownBy(
-            () -> GroupAdder.extendConfig(cluster.client, 4, null, _ -> Map.of(), createPoller()))
-        .hasMessageContaining("finalize-upgrade");
-    assertThat(cluster.config.getGroupChangesFile()).doesNotExist();
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.operation.StateVerifier.GroupDigests;
 import io.rejoindb.admin.operation.StateVerifier.MemberDigest;
 import io.rejoindb.admin.operation.StateVerifier.Verdict;
-import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.SlotCoverage;
@@ -88,13 +87,6 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private static String formatMember(MemberDigest member) {
-    DigestReport report = member.report();
-    boolean isEarlierBuild =
-        report.state() == DigestReport.State.COMPUTED && !report.filesVerified();
-    return "  %s  %s%s%n"
-        .formatted(
-            member.name(),
-            report.detail(),
-            isEarlierBuild ? " (its build does not check files; upgrade it)" : "");
+    return "  %s  %s%n".formatted(member.name(), member.report().detail());
   }
 }

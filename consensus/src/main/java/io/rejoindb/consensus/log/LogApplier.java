@@ -129,7 +129,7 @@ public final class LogApplier {
       return submittedIndex;
     }
     // Only a leader has no truncation pending, and so a volume whose log is a prefix of its own.
-    boolean mayPrecedeSync = state.isLeader() && !log.isCacheFull() && storage.canApplyBeforeSync();
+    boolean mayPrecedeSync = state.isLeader() && !log.isCacheFull();
     return mayPrecedeSync ? log.getCommitIndex() : log.getCommitIndex().min(log.getDurableIndex());
   }
 

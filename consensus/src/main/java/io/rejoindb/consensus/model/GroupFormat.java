@@ -24,7 +24,10 @@ public record GroupFormat(int number) {
   /** The entries and rows that release 0.3.0 adds. docs/upgrade.md lists them. */
   public static final GroupFormat V6 = new GroupFormat(6);
 
-  /** The highest format that this build supports. It supports all lower ones too. */
+  /** A leader raises a group of an earlier format to this one with its first entry. */
+  public static final GroupFormat EARLIEST_WRITTEN = ENTRY_MARKS;
+
+  /** The highest format that this build supports. It reads all lower ones too. */
   public static final GroupFormat LATEST = V6;
 
   /** Returns whether this build supports the format with {@code number}. */

@@ -47,11 +47,6 @@ public interface ReplicaStorage {
    */
   void applyEntries(List<LogEntry> entries, Runnable onApplied);
 
-  /** Returns whether the volume's format lets a leader apply entries that await their sync. */
-  default boolean canApplyBeforeSync() {
-    return false;
-  }
-
   /** Returns whether the last attempt of a pending apply found the disk full. */
   default boolean isApplyWaitingForSpace() {
     return false;

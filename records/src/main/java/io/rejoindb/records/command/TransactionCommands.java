@@ -76,7 +76,7 @@ final class TransactionCommands {
       return keyspace.loadStoredReply(earlier);
     }
     tokens.checkCapacity();
-    int slot = keyspace.getStoredSlot(HashSlots.computeSlot(arguments.getKey()));
+    int slot = HashSlots.computeSlot(arguments.getKey());
     UnaryOperator<Reply> storeReply =
         reply -> {
           TokenResult result = TokenResult.of(slot, fingerprint, reply);

@@ -114,18 +114,13 @@ final class FeedRead {
 
   /**
    * Waits for the end of the staging that was under way at {@code firstIndex}, since its start is
-   * unknown.
+   * unknown, and for the entry with which a first leader raises an earlier format.
    */
   private void startStream(
       RowView snapshot, LogIndex firstIndex, byte @Nullable [] firstStagedRow) {
-    if (!GroupState.read(snapshot).format().isAtLeast(GroupFormat.SLOT_TAGS)) {
-      throw new CommandException(
-          "ERR the change feed needs group format "
-              + GroupFormat.SLOT_TAGS
-              + "; run rejoindb finalize-upgrade");
-    }
-    if (firstStagedRow != null
-        && Arrays.equals(firstStagedRow, snapshot.getValue(RowKeys.STAGED_VALUES))) {
+    if (!GroupState.read(snapshot).format().isAtLeast(GroupFormat.EARLIEST_WRITTEN)
+        || (firstStagedRow != null
+            && Arrays.equals(firstStagedRow, snapshot.getValue(RowKeys.STAGED_VALUES)))) {
       readSnapshot(
           snapshot.getAppliedIndex().next(), next -> startStream(next, firstIndex, firstStagedRow));
     } else {

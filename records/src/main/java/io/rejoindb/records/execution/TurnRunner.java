@@ -126,10 +126,7 @@ final class TurnRunner {
   private Step attemptRequest(WriteQueue queue, Proposal proposal, boolean ignoresLocks) {
     Request request = queue.getFirstRequest();
     boolean isLong = longWrites.isAdmitted(queue);
-    if (!request.getLargeValues().isEmpty()
-        && keyspace.canWriteChunks()
-        && !isLong
-        && !stager.isOwner(queue)) {
+    if (!request.getLargeValues().isEmpty() && !isLong && !stager.isOwner(queue)) {
       stager.addValues(queue, request.getLargeValues());
       return Step.SUSPENDED;
     }

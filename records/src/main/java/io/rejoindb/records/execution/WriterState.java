@@ -17,6 +17,7 @@ record WriterState(
     rows.setStoredRows(snapshot);
     KeyspaceWriter keyspace =
         new KeyspaceWriter(overlay, context.session().history(), context.options().tokenPolicy());
+    keyspace.raiseEarlierFormat(context.options().configuredSettings());
     keyspace.enterTerm(context.session().term());
     // Sessions on both sides of a rollback would have to start at the same nanosecond of uptime.
     keyspace.setWriterId(context.writerLoop().getNanos());

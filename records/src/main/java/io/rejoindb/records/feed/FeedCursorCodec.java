@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedCursorCodec {
   private static final int FORMAT_VERSION = 2;
 
-  /** That of a cursor without a mark, which an earlier build can read during an upgrade. */
+  /** That of a cursor without a mark, such as one from before group format 5. */
   private static final int UNMARKED_VERSION = 1;
 
   /** Suffices for a group that owns every other slot. */

@@ -8,7 +8,6 @@ import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.RowKeys;
-import io.rejoindb.records.row.SlotTag;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.overlay.RowOverlay;
@@ -19,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,6 @@ public final class ChunkWriter {
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private final IntConsumer writtenBytesCounter;
-  private final IntUnaryOperator toStoredSlot;
   private final List<StagedValue> stagedValues = new ArrayList<>();
   private final ArrayDeque<PendingChunk> pendingChunks = new ArrayDeque<>();
 
@@ -69,12 +66,7 @@ public final class ChunkWriter {
   private record PendingChunk(ChunkedValue value, int index, byte[] argument) {}
 
   /** {@code writtenBytesCounter} counts a staged value against the limit of its request. */
-  ChunkWriter(
-      RowOverlay overlay,
-      KeyspaceMetadata metadata,
-      IntConsumer writtenBytesCounter,
-      IntUnaryOperator toStoredSlot) {
-    this.toStoredSlot = toStoredSlot;
+  ChunkWriter(RowOverlay overlay, KeyspaceMetadata metadata, IntConsumer writtenBytesCounter) {
     this.overlay = overlay;
     this.metadata = metadata;
     this.writtenBytesCounter = writtenBytesCounter;
@@ -139,7 +131,7 @@ public final class ChunkWriter {
   }
 
   private ChunkedValue allocateValue(int slot, int length) {
-    return new ChunkedValue(toStoredSlot.applyAsInt(slot), metadata.allocateVersion(), length);
+    return new ChunkedValue(slot, metadata.allocateVersion(), length);
   }
 
   /**
@@ -148,7 +140,7 @@ public final class ChunkWriter {
   @SuppressWarnings("ReferenceEquality") // Elsewhere, equal bytes may be those of another request.
   private @Nullable ChunkedValue takeStagedValue(int slot, byte[] content) {
     for (StagedValue staged : listStagedValues()) {
-      if ((staged.value.slot() == slot || staged.value.slot() == SlotTag.ABSENT)
+      if (staged.value.slot() == slot
           && (forkState == null
               ? staged.content == content
               : Arrays.equals(staged.content, content))) {
@@ -195,8 +187,7 @@ public final class ChunkWriter {
   public ChunkedValue writeRange(ChunkedValue value, int offset, byte[] part) {
     int endOffset = offset + part.length;
     ChunkedValue result =
-        new ChunkedValue(
-            toStoredSlot.applyAsInt(value.slot()), value.id(), Math.max(value.length(), endOffset));
+        new ChunkedValue(value.slot(), value.id(), Math.max(value.length(), endOffset));
     int firstIndex = Math.min(offset, value.length()) / CHUNK_BYTES;
     for (int index = firstIndex; index < ChunkedValue.countChunks(endOffset); index++) {
       int length = Math.min(CHUNK_BYTES, result.length() - index * CHUNK_BYTES);
@@ -217,9 +208,8 @@ public final class ChunkWriter {
     if (forkState != null && forkState.writtenIds.remove(value.id())) {
       forkState.replacedBytes += value.length();
     }
-    ChunkedValue stored = value.withSlot(toStoredSlot.applyAsInt(value.slot()));
     for (int index = 0; index < value.getChunkCount(); index++) {
-      overlay.deleteRow(stored.getChunkKey(index));
+      overlay.deleteRow(value.getChunkKey(index));
       LegacyFormat.deleteUnmigratedChunk(overlay, value, index);
     }
   }

@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -24,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +90,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     this.metadata = KeyspaceMetadata.read(overlay);
     this.expiryIndex = new ExpiryIndex(overlay);
     this.tokens = new TokenTable(overlay, metadata, tokenPolicy, undoActions::push);
-    this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes, this::getStoredSlot);
+    this.chunks = new ChunkWriter(overlay, metadata, this::countWrittenBytes);
     this.groupState = GroupState.read(overlay);
     tokens.applySettings(groupState.settings());
   }
@@ -141,10 +143,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       VersionEpochs.writeTerm(unloggedTerm, overlay);
       unloggedTerm = null;
     }
-    if (getFormat().isAtLeast(GroupFormat.ENTRY_MARKS)) {
-      timeline = timeline.addEntry(writerId, overlay);
-      metadata.mark = timeline.last();
-    }
+    timeline = timeline.addEntry(writerId, overlay);
+    metadata.mark = timeline.last();
     overlay.putRow(RowKeys.METADATA, metadata.encode());
     return overlay.sealEntry(getFormat());
   }
@@ -154,11 +154,25 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     return groupState.format();
   }
 
+  /**
+   * Raises a new group, or one that a release before 0.2.0 has written, to the earliest format that
+   * this build writes. It must precede the session's first command.
+   *
+   * @param configuredSettings become the group's settings if it has none
+   */
+  public void raiseEarlierFormat(GroupSettings configuredSettings) {
+    if (!getFormat().isAtLeast(GroupFormat.EARLIEST_WRITTEN)) {
+      updateGroupState(
+          new GroupState(
+              GroupFormat.EARLIEST_WRITTEN,
+              Objects.requireNonNullElse(groupState.settings(), configuredSettings)));
+    }
+  }
+
   /** Changes the group's format and settings. The open entry must have no command yet. */
   public void updateGroupState(GroupState requested) {
     forks.recordChangeOfAllSlots();
-    if (!getFormat().isAtLeast(GroupFormat.SLOT_TAGS)
-        && requested.format().isAtLeast(GroupFormat.SLOT_TAGS)) {
+    if (!getFormat().isAtLeast(GroupFormat.SLOT_TAGS) && LegacyFormat.hasUntaggedChunk(overlay)) {
       LegacyFormat.startMigration(overlay);
       isMigrating = true;
     }
@@ -213,16 +227,6 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Takes a bounded step of the migration, as a request. It may be repeated after a rollback. */
   public void advanceMigration() {
     isMigrating = LegacyFormat.advanceMigration(overlay);
-  }
-
-  /** Returns what the group's format stores of {@code slot} in chunks and token results. */
-  public int getStoredSlot(int slot) {
-    return LegacyFormat.getStoredSlot(getFormat(), slot);
-  }
-
-  /** Returns whether the group's format has chunks. If not, a large value stays in one row. */
-  public boolean canWriteChunks() {
-    return getFormat().isAtLeast(GroupFormat.CHUNKS);
   }
 
   @Override

@@ -40,11 +40,6 @@ final class LegacyFormat {
 
   private LegacyFormat() {}
 
-  /** Returns what {@code format} stores of {@code slot}. */
-  static int getStoredSlot(GroupFormat format, int slot) {
-    return format.isAtLeast(GroupFormat.SLOT_TAGS) ? slot : SlotTag.ABSENT;
-  }
-
   /** Restores pairs by their shape, which no other reply of those formats has. */
   static Reply inferPairs(Reply reply) {
     if (!(reply instanceof Reply.Array(List<Reply> elements)) || elements.isEmpty()) {
@@ -88,7 +83,7 @@ final class LegacyFormat {
     return true;
   }
 
-  private static boolean hasUntaggedChunk(RowReader rows) {
+  static boolean hasUntaggedChunk(RowReader rows) {
     try (RowCursor chunks = rows.openCursor(UNTAGGED_CHUNKS, ScanOrder.ASCENDING)) {
       return chunks.advance();
     }

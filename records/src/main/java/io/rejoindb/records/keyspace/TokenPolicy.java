@@ -9,30 +9,19 @@ import java.util.List;
  *
  * @param window how long a token is remembered at least
  * @param maxBytesPerWindow the size of the tokens and replies from which new tokens are refused
- * @param minBytesPerWindow the size below which a generation outlasts its window
  * @param minWindow replaces a shorter window in the group's replicated settings
  */
-public record TokenPolicy(
-    Duration window, long maxBytesPerWindow, long minBytesPerWindow, Duration minWindow) {
-  private static final long UNREPLICATED_MIN_BYTES = 128L << 20;
-
+public record TokenPolicy(Duration window, long maxBytesPerWindow, Duration minWindow) {
   public static final TokenPolicy DEFAULT = new TokenPolicy(Duration.ofMinutes(10), 8L << 30);
 
   public TokenPolicy(Duration window, long maxBytesPerWindow) {
-    this(window, maxBytesPerWindow, 0, Duration.ZERO);
+    this(window, maxBytesPerWindow, Duration.ZERO);
   }
 
-  /**
-   * Returns the policy of a group without replicated settings. The other members may have promised
-   * a longer window than {@code configuredWindow}, so tokens are forgotten only to bound their
-   * size.
-   */
-  public static TokenPolicy createUnreplicated(Duration configuredWindow) {
+  /** Returns the policy of a server, whose window is never below the default. */
+  public static TokenPolicy createForServer(Duration configuredWindow) {
     return new TokenPolicy(
-        computeEffectiveWindow(configuredWindow),
-        DEFAULT.maxBytesPerWindow,
-        UNREPLICATED_MIN_BYTES,
-        DEFAULT.window);
+        computeEffectiveWindow(configuredWindow), DEFAULT.maxBytesPerWindow, DEFAULT.window);
   }
 
   /**
@@ -45,6 +34,6 @@ public record TokenPolicy(
 
   TokenPolicy withReplicatedWindow(Duration replicatedWindow) {
     return new TokenPolicy(
-        Collections.max(List.of(replicatedWindow, minWindow)), maxBytesPerWindow, 0, minWindow);
+        Collections.max(List.of(replicatedWindow, minWindow)), maxBytesPerWindow, minWindow);
   }
 }

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * fingerprint(8) length(4) encodedReply                  before format 4
  * </pre>
  *
- * @param slot the slot of the request, as {@link KeyspaceWriter#getStoredSlot} returns it
+ * @param slot the slot of the request, or {@link SlotTag#ABSENT} in a result from before format 4
  * @param fingerprint a checksum of the request's arguments
  * @param encodedReply the reply in RESP3; empty for {@code OK}, the most common one. RESP3 does not
  *     mark the arrays of pairs that RESP2 flattens, so the path of each follows: a depth (1 byte)
@@ -56,9 +56,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
     if (!encoder.isFinished()) {
       throw RecordLimits.createWriteLimitError();
     }
-    if (slot != SlotTag.ABSENT) {
-      writePairPaths(reply, new ArrayList<>(), encoded);
-    }
+    writePairPaths(reply, new ArrayList<>(), encoded);
     return new TokenResult(slot, fingerprint, ByteBufUtil.getBytes(encoded));
   }
 

@@ -6,7 +6,6 @@ import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.records.row.BigEndian;
 import io.rejoindb.records.row.SlotTag;
-import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
@@ -51,9 +50,6 @@ public final class TokenTable {
   private static final byte KIND_SINGLE = 's';
   private static final byte KIND_RUN = 'r';
 
-  /** Holds the longest window, in milliseconds, of a leader without replicated settings. */
-  private static final RowKey LONGEST_WINDOW_ROW = MetadataRow.TOKEN_WINDOW.createKey();
-
   private final RowOverlay overlay;
   private final KeyspaceMetadata metadata;
   private TokenPolicy policy;
@@ -69,8 +65,6 @@ public final class TokenTable {
   private @Nullable SequencedMap<RowKey, TokenResult> withheldResults;
 
   private boolean skipsStoredRuns;
-  private boolean hasUnloggedWindow;
-  private boolean hasReplicatedWindow;
   private RetainedGenerations retained = RetainedGenerations.NONE;
 
   TokenTable(
@@ -88,17 +82,11 @@ public final class TokenTable {
   void applySettings(@Nullable GroupSettings settings) {
     if (settings != null) {
       policy = policy.withReplicatedWindow(Duration.ofMillis(settings.tokenWindowMillis()));
-      hasReplicatedWindow = true;
     }
   }
 
-  /** Takes over what the earlier leaders have promised. */
   void startSession() {
     retained = RetainedGenerations.read(overlay);
-    if (!hasReplicatedWindow) {
-      retained = retained.addUnrecordedTokens(metadata);
-      adoptLongestWindow();
-    }
   }
 
   RetainedGenerations getRetainedGenerations() {
@@ -107,22 +95,6 @@ public final class TokenTable {
 
   void setRetainedGenerations(RetainedGenerations retained) {
     this.retained = retained;
-  }
-
-  /**
-   * Extends the configured window to the longest of the earlier leaders, or passes it on to the
-   * later ones with the next entry. It is for a group without replicated settings.
-   */
-  private void adoptLongestWindow() {
-    byte[] row = overlay.getValue(LONGEST_WINDOW_ROW);
-    Duration logged =
-        row == null ? TokenPolicy.DEFAULT.window() : Duration.ofMillis(BigEndian.getLong(row, 0));
-    hasUnloggedWindow = policy.window().compareTo(logged) > 0;
-    if (row != null && !hasUnloggedWindow) {
-      policy =
-          new TokenPolicy(
-              logged, policy.maxBytesPerWindow(), policy.minBytesPerWindow(), policy.minWindow());
-    }
   }
 
   /** A token and one of its results. */
@@ -272,42 +244,22 @@ public final class TokenTable {
   /** Starts a new generation if the current one has lasted a window. */
   void advanceTime(long elapsedMillis) {
     metadata.tokenGenerationAgeMillis += elapsedMillis;
-    if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()
-        && metadata.tokenGenerationBytes >= policy.minBytesPerWindow()) {
+    if (metadata.tokenGenerationAgeMillis >= policy.window().toMillis()) {
       for (long generation : getLiveGenerations()) {
-        if (generation < metadata.tokenGeneration
-            && (hasReplicatedWindow || !retained.generations().contains(generation))) {
+        if (generation < metadata.tokenGeneration) {
           byte[] prefix = RowFamily.TOKEN.allocateKey(Long.BYTES).putLong(generation).array();
           overlay.deleteUnreachableRows(RowRange.ofPrefix(prefix));
         }
       }
-      if (hasReplicatedWindow) {
-        writeRetainedGenerations(RetainedGenerations.NONE);
-      }
+      retained = retained.deleteRow(overlay);
       metadata.tokenGeneration++;
       metadata.tokenGenerationAgeMillis = 0;
       metadata.tokenGenerationBytes = 0;
     }
   }
 
-  private void writeRetainedGenerations(RetainedGenerations updated) {
-    if (!updated.equals(retained)) {
-      retained = updated;
-      retained.write(overlay);
-    }
-  }
-
   /** Adds the pending runs to the log entry, which must be sealed next. */
   void writePendingRows() {
-    if (!hasReplicatedWindow) {
-      writeRetainedGenerations(retained.recordTokens(metadata));
-    }
-    if (hasUnloggedWindow) {
-      hasUnloggedWindow = false;
-      overlay.putRow(
-          LONGEST_WINDOW_ROW,
-          ByteBuffer.allocate(Long.BYTES).putLong(policy.window().toMillis()).array());
-    }
     for (TokenStream stream : streamsWithPendingRuns) {
       int length = 0;
       for (NumberedResult pending : stream.pendingRun) {

@@ -89,58 +89,27 @@ class TokenTableTest {
   }
 
   @Test
-  void keepsATokenForTheLongerWindowOfAnEarlierLeader() {
-    RowOverlay overlay = keyspace.overlay;
-    History history = History.createInitial(new HistoryId(new UUID(0, 0)));
-    TokenPolicy longPolicy = new TokenPolicy(Duration.ofHours(1), Long.MAX_VALUE);
-    KeyspaceWriter first = new KeyspaceWriter(overlay, history, longPolicy);
-    first.getTokens().addResult(createToken(1), RESULT);
-    first.sealEntry();
-
-    TokenTable next = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT).getTokens();
-    for (int minute = 0; minute < 60; minute++) {
-      next.advanceTime(Duration.ofMinutes(1).toMillis());
-    }
-    assertThat(next.findResults(createToken(1))).hasSize(1);
-
-    next.advanceTime(longPolicy.window().toMillis());
-    assertThat(next.findResults(createToken(1))).isEmpty();
-  }
-
-  /** The first writer stands for an earlier build, which logs no window and ignores the new row. */
-  @Test
-  void keepsATokenForTheLongerWindowOfAnEarlierBuild() {
+  void keepsAGenerationThatThePreviousReleaseRetainedForOneMoreWindow() {
     addResult(1);
     keyspace.sealEntry();
-    RetainedGenerations.NONE.write(keyspace.overlay);
+    keyspace.getMetadata().tokenGeneration = 5;
+    keyspace.overlay.putRow(RetainedGenerations.KEY, new byte[3 * Long.BYTES]);
+    keyspace.sealEntry();
 
-    KeyspaceWriter next = startUnreplicatedSession();
-    byte[] ownToken = {1};
-    for (int minute = 0; minute < 59; minute++) {
-      next.getMetadata().tokenGenerationBytes += next.getTokens().getPolicy().minBytesPerWindow();
-      next.getTokens().advanceTime(Duration.ofMinutes(1).toMillis());
-      if (minute == 15) {
-        next.getTokens().addResult(ownToken, RESULT);
-      }
-      next.sealEntry();
-      next = startUnreplicatedSession();
-    }
-
+    KeyspaceWriter next = startServerSession();
     assertThat(next.getTokens().findResults(createToken(1))).hasSize(1);
-    assertThat(next.getTokens().findResults(ownToken)).isEmpty();
     next.beginEntry(AgreedTime.ofMillis(1), 0);
     KeyspaceWriter fork = next.getForks().openFork(new BitSet(), 1, false).openWriter(next.overlay);
     assertThat(fork.getTokens().findResults(createToken(1))).hasSize(1);
 
-    next.getTokens().applySettings(createSettings(Duration.ofHours(1)));
-    next.getTokens().advanceTime(Duration.ofHours(1).toMillis());
+    next.getTokens().advanceTime(TokenPolicy.DEFAULT.window().toMillis());
     assertThat(next.getTokens().findResults(createToken(1))).isEmpty();
     assertThat(RetainedGenerations.read(next.overlay)).isEqualTo(RetainedGenerations.NONE);
   }
 
   @Test
   void keepsATokenForTenMinutesDespiteAShorterReplicatedWindow() {
-    KeyspaceWriter writer = startUnreplicatedSession();
+    KeyspaceWriter writer = startServerSession();
     writer.getTokens().applySettings(createSettings(Duration.ofSeconds(10)));
     writer.getTokens().addResult(createToken(1), RESULT);
     writer.sealEntry();
@@ -152,11 +121,11 @@ class TokenTableTest {
     assertThat(writer.getTokens().findResults(createToken(1))).hasSize(1);
   }
 
-  private KeyspaceWriter startUnreplicatedSession() {
+  private KeyspaceWriter startServerSession() {
     return new KeyspaceWriter(
         keyspace.overlay,
         History.createInitial(new HistoryId(new UUID(0, 0))),
-        TokenPolicy.createUnreplicated(Duration.ofSeconds(10)));
+        TokenPolicy.createForServer(Duration.ofSeconds(10)));
   }
 
   private static GroupSettings createSettings(Duration window) {

@@ -147,7 +147,7 @@ final class DataMember implements Member {
 
   private static RecordOptions createRecordOptions(ClusterConfig config, AgreedClock clock) {
     return RecordOptions.createDefault(
-        TokenPolicy.createUnreplicated(config.get(Settings.TOKEN_WINDOW)), clock);
+        TokenPolicy.createForServer(config.get(Settings.TOKEN_WINDOW)), clock);
   }
 
   @Override

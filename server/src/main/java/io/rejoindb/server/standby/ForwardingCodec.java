@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class ForwardingCodec {
   private static final byte NO_WATERMARK = 0;
   private static final byte WATERMARK_WITHOUT_MARK = 1;
-
-  /** Only a group of format 5 issues marks, and no earlier build serves in it. */
   private static final byte WATERMARK_WITH_MARK = 2;
 
   private ForwardingCodec() {}

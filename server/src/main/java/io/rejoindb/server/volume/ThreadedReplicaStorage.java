@@ -190,11 +190,6 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
-  public boolean canApplyBeforeSync() {
-    return volume.canApplyBeforeSync();
-  }
-
-  @Override
   public boolean isApplyWaitingForSpace() {
     return applyWaitingForSpace;
   }

@@ -51,11 +51,6 @@ class ThreadedReplicaStorageTest {
   }
 
   @Test
-  void aVolumeThatTheFirstReleaseOpensAppliesOnlySyncedEntries() {
-    assertThat(replica.storage.canApplyBeforeSync()).isFalse();
-  }
-
-  @Test
   void queuedAppendsShareASyncAndWritesCompleteInOrder() throws Exception {
     replica.disk.syncGate = new CompletableFuture<>();
     for (int index = 1; index <= 100; index++) {

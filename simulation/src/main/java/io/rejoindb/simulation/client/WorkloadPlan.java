@@ -66,7 +66,8 @@ public record WorkloadPlan(
         random.nextInt(1, ModelState.PARTITIONS.size() + 1),
         valueSize,
         isUpgraded
-            ? new GroupFormat(random.nextInt(1, GroupFormat.LATEST.number()))
+            ? new GroupFormat(
+                random.nextInt(GroupFormat.EARLIEST_WRITTEN.number(), GroupFormat.LATEST.number()))
             : GroupFormat.LATEST,
         drawServingSettings(random, valueSize),
         true);

@@ -210,11 +210,6 @@ public final class SimulatedStorage implements ReplicaStorage {
   }
 
   @Override
-  public boolean canApplyBeforeSync() {
-    return getVolume().canApplyBeforeSync();
-  }
-
-  @Override
   public boolean isApplyWaitingForSpace() {
     return applies.isRepeating();
   }

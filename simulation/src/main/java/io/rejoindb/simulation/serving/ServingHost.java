@@ -154,7 +154,11 @@ public final class ServingHost implements LocalReplica {
 
   private ServingOptions createOptions(AgreedClock clock) {
     return new ServingOptions(
-        settings.maxQueueDelay(), settings.maxLoopWorkBytes(), settings.tokenPolicy(), clock);
+        settings.maxQueueDelay(),
+        settings.maxLoopWorkBytes(),
+        settings.tokenPolicy(),
+        clock,
+        createGroupSettings());
   }
 
   public GroupId getGroup() {
@@ -184,12 +188,14 @@ public final class ServingHost implements LocalReplica {
 
   /** Activates {@code format} as {@code finalize-upgrade} does, if this process serves. */
   public void requestFormat(GroupFormat format) {
-    GroupSettings groupSettings =
-        new GroupSettings(
-            layout.getDimensions(),
-            layout.getInitialSlots(group),
-            settings.tokenPolicy().window().toMillis());
-    requests.requestGroupState(new GroupState(format, groupSettings));
+    requests.requestGroupState(new GroupState(format, createGroupSettings()));
+  }
+
+  private GroupSettings createGroupSettings() {
+    return new GroupSettings(
+        layout.getDimensions(),
+        layout.getInitialSlots(group),
+        settings.tokenPolicy().window().toMillis());
   }
 
   public boolean hasBeenPaused() {

@@ -100,8 +100,6 @@ enum RequestMutation {
   SWEEPER_MISSES_NEW_KEYS("ExpiredKeysAreDeleted", "ExpiryIndex", "includeKey(indexKey);", ""),
   STAGED_CHUNKS_OUTLIVE_THEIR_LEADER(
       "DeletedRecordsLeaveNoRows", "WriterState", "keyspace.getChunks().endStaging();", ""),
-  MIGRATION_DAMAGES_CHUNKS(
-      "RepliesAreLinearizable", "LegacyFormat", "chunk.content", "new byte[chunk.content.length]"),
   FEED_OMITS_DELETIONS(
       "FeedReproducesTheStore",
       "BatchBuilder",

@@ -100,16 +100,6 @@ class SlowStoreTest {
     assertThat(loop.runUntil(this::canSuccessorAnswer, 3 * SECOND)).isTrue();
   }
 
-  @Test
-  void storeNeverPrecedesTheLogInAFormatOfTheFirstRelease() {
-    leader.getProcess().setSyncDelay(SECOND);
-    script.requireWrite();
-    script.settle();
-
-    assertThat(leader.getStatus().appliedIndex())
-        .isLessThanOrEqualTo(leader.getStorage().getDurableIndex());
-  }
-
   private List<String> withholdOffers(int offerCount) {
     return Stream.generate(this::withholdNextOffer).limit(offerCount).toList();
   }

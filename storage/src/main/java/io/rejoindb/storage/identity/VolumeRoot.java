@@ -144,11 +144,6 @@ public final class VolumeRoot {
     }
   }
 
-  /** Returns whether release 0.1.0 would still open the volume. Any thread may call it. */
-  public boolean allowsFirstRelease() {
-    return !files.getFormat().isAtLeast(GroupFormat.GROUP_SETTINGS);
-  }
-
   /** Saves the identity again if a copy has been damaged since. Any thread may call it. */
   public synchronized void repairIdentity() throws IOException {
     List<String> damagedNames;

@@ -214,9 +214,6 @@ public final class RowOverlay implements RowReader {
   public byte[] sealEntry(GroupFormat format) {
     removeDiscardedRows();
     List<RowChange> changes = ChangeCoalescer.coalesceChanges(openEntry);
-    if (!format.isAtLeast(GroupFormat.SLOT_TAGS)) {
-      changes.removeIf(RowChange::isLogData);
-    }
     openEntry.forEach(row -> row.replaced = null);
     sealedEntries.add(openEntry);
     sealedBytes += openBytes;

@@ -190,7 +190,6 @@ public final class CollectionEditor extends CollectionReader {
       deleteChunks(elementKey, name, oldRow);
     }
     if (ChunkedValue.isLarge(value.length)
-        && writer.canWriteChunks()
         && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
       ChunkedValue chunked = writer.getChunks().writeValue(elementKeys.slot(), value);
       chunkCount += chunked.getChunkCount();

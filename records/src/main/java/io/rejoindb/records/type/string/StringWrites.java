@@ -34,7 +34,7 @@ public final class StringWrites {
     }
     RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
     keyspace.deleteDependentRows(current);
-    if (ChunkedValue.isLarge(value.length) && keyspace.canWriteChunks()) {
+    if (ChunkedValue.isLarge(value.length)) {
       byte[] body = keyspace.getChunks().writeValue(RowKeys.getSlot(rowKey), value).encode();
       keyspace.putRecordRow(rowKey, current, StringType.CHUNKED_ENCODING, expiryTime, body);
     } else {
