@@ -17,7 +17,7 @@ The verdicts come from reading, unless a row names a run. New tests, and new cas
 | `PipelineRefusalTest` | The expected failure for a connection that stays open became a passing test for redis-py | Narrower. Other clients are [still disconnected](bugs/redis-py-asyncio-doubles-when-slot-returns.md), which the tests now assert. |
 | `SharedNameTest`, `ConsensusNetworkTest` | The address check completes before the fault. One case waits for a logged refusal instead of a timeout. | As strict for the old faults |
 | `KubernetesManifestsTest`, `VerifyFilesTest`, `ResourceLimitsTest`, `TopologyRepliesTest` | Former expected failures assert the chosen fix: an idle witness, a scrub each second, a refusal, a probe | Fit for those fixes, but looser in time: the refusal must come within 20 s instead of 2 s, and the scrub within the harness timeout instead of 3 s. |
-| `ServerProcessTest`, `LongWriteTest`, `MoveStarvationTest`, `MoveHostTest`, `FeedStarterTest`, `RestoreCompletenessTest`, both `ForcedRecoveryTest`s, `ReadmittedTwinTest`, `BlobGarbageTest`, `SlotMoveTest`, `SlotOwnerTest` | Expected failures now pass | The same or stronger assertions |
+| `ServerProcessTest`, `LongWriteTest`, `MoveStarvationTest`, `MoveHostTest`, `FeedStarterTest`, `RestoreCompletenessTest`, both `ForcedRecoveryTest`s, `ReadmittedDuplicateTest`, `BlobGarbageTest`, `SlotMoveTest`, `SlotOwnerTest` | Expected failures now pass | The same or stronger assertions |
 | `FollowerLagTest`\*, `PipelinedWriters`, `EntryLoss`\*, `TransactionTest`, `WriteStallTest`, `RequestMutation`, `MutationTest` | Extracted helpers, added checks, moved anchors | As strict |
 | `Checkers`\*, `SlotsHaveOneOwner`\*, `Operation`, `PipelineOrder` | New checks, and a scope without any, which only `DivergedVolumeTest` uses | Stricter |
 | `FaultBound`\* | An untrusted witness is no damage. Inherited entries of a forced history repair no member. | The first is stricter. The second lets more runs count as beyond the bound, and rightly: such an entry says nothing about the member's present volume. |

@@ -63,7 +63,7 @@ One throwaway build had six mechanisms removed at once.
 | Counting acknowledgements by generation | `EarlierGenerationTest`'s promotion case fails. Its zombie case passes: a zombie's delayed messages cover only entries that have committed anyway. The simulator has the stronger test. |
 | The sync before an acknowledgement | `SyncFaultsTest.writeIsNotAcknowledgedWhileThreeDisksHang` fails |
 | The handover from a stalled volume | `SyncFaultsTest`'s hanging leader fails |
-| The delay between displacements | `TwinsTest`'s restarted twins fail |
+| The delay between displacements | `DuplicateProcessTest`'s restarted twins fail |
 | The check that the directory is attached | Both rename cases of `VolumeInUseTest` fail |
 | The verification of a snapshot | `CorruptionTest`'s snapshot cases passed on a starved machine. With only this removed, both learners installed the damaged snapshot, which the test rejects. Presumably a compaction had found the damage first. |
 

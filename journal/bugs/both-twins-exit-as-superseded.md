@@ -16,4 +16,4 @@ Letting the process postpone its exit until it has caught up was rejected: it ca
 
 **Cost.** Such a process becomes a learner only once it has caught up. Not measured.
 
-**Tests.** The scenario `PAUSE_TWINS_IN_TURN` with its mutant of `Admission` in `MutationTest`, and `ReadmittedTwinTest`.
+**Tests.** The scenario `PAUSE_TWINS_IN_TURN` with its mutant of `Admission` in `MutationTest`, and `ReadmittedDuplicateTest`.

@@ -158,7 +158,7 @@ final class StatusCollector {
   private static List<Target> findSeatTargets(GroupView view) {
     return view.getSeats().stream()
         .filter(
-            seat -> seat.address() != null && !seat.isAbsent() && view.findOccupant(seat).isEmpty())
+            seat -> seat.address() != null && !seat.isAbsent() && view.findProcess(seat).isEmpty())
         .map(seat -> new Target(seat.name(), seat.address()))
         .toList();
   }

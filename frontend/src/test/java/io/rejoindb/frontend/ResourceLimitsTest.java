@@ -261,7 +261,7 @@ class ResourceLimitsTest extends FrontendTestBase {
         false);
     server.replica.startServing();
     server.replica.stopCommitting();
-    // This write holds the overdraft for as long as it is uncommitted.
+    // This write holds the overcommit for as long as it is uncommitted.
     client.send("SET b " + "x".repeat(10_000));
     await().until(server.replica::hasUncommittedProposal);
 

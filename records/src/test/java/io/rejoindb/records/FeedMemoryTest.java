@@ -43,7 +43,7 @@ class FeedMemoryTest {
   }
 
   @Test
-  void entriesThatExceedThePoolAreReadAgainWithAnOverdraft() {
+  void entriesThatExceedThePoolAreReadAgainWithAnOvercommit() {
     Request request = requestLargeChange(new MemoryBudget(0));
 
     assertThat(TestConnection.format(request.getReply())).hasSizeGreaterThan(VALUE_BYTES);

@@ -35,7 +35,7 @@ class ResubmissionTest {
   }
 
   @Test
-  void aLongWriteKeepsItsOverdraftBetweenAttempts() {
+  void aLongWriteKeepsItsOvercommitBetweenAttempts() {
     replica.call("SET {a}source " + "x".repeat(1 << 20));
 
     connection.send("COPY {a}source {a}target");

@@ -180,7 +180,7 @@ class SchedulingTest {
     replica.call("SET a " + "v".repeat(1 << 20));
     MemoryBudget budget = new MemoryBudget(0);
     Reservation otherReplies = budget.openAccount(MemoryUse.REPLIES).createReservation();
-    assertThat(otherReplies.resizeOrWait(16 << 20, () -> {})).as("holds the overdraft").isTrue();
+    assertThat(otherReplies.resizeOrWait(16 << 20, () -> {})).as("holds the overcommit").isTrue();
     SteppedConnection connection =
         new SteppedConnection(replica, budget).send("RJ.ONCE a token SET a new GET");
     replica.runUntilIdle();

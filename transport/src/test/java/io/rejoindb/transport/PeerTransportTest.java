@@ -136,11 +136,11 @@ class PeerTransportTest {
   }
 
   @Test
-  void connectsTwinsButNotAProcessToItself() throws Exception {
+  void connectsDuplicatesButNotAProcessToItself() throws Exception {
     TestProcess first = startProcess(Options.createDefault("a"));
-    TestProcess twin = startProcess(Options.createDefault("a"));
+    TestProcess duplicate = startProcess(Options.createDefault("a"));
 
-    assertThat(connect(twin, "a", first.getInfo().address()).isActive()).isTrue();
+    assertThat(connect(duplicate, "a", first.getInfo().address()).isActive()).isTrue();
     assertThatThrownBy(() -> connect(first, "a", first.getInfo().address()))
         .hasMessageContaining(Rejection.SAME_PROCESS.getDescription());
   }

@@ -157,10 +157,10 @@ public final class GroupUpdater {
   }
 
   private Optional<String> findObstacle(GroupView view, Seat seat) {
-    if (seat.isAbsent() || view.findOccupant(seat).isEmpty()) {
+    if (seat.isAbsent() || view.findProcess(seat).isEmpty()) {
       return Optional.of("does not answer as an admitted member");
     }
-    return isOutdated(view.findOccupant(seat).orElseThrow().observation())
+    return isOutdated(view.findProcess(seat).orElseThrow().observation())
         ? Optional.of("runs a build without format " + GroupFormat.LATEST)
         : Optional.empty();
   }

@@ -187,7 +187,7 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
   }
 
   /** Returns the process that has the seat's generation, if it answered. */
-  public Optional<Responder> findOccupant(Seat seat) {
+  public Optional<Responder> findProcess(Seat seat) {
     return getResponders().stream()
         .filter(responder ->
             responder.name().equals(seat.name()) && seat.isHeldBy(responder.report().generation()))

@@ -68,8 +68,8 @@ final class MemberAnalysis {
         leader == null
             ? !seat.isAbsent() && !seat.vacant()
             : findFollower(seat).filter(FollowerStatus::responsive).isPresent();
-    return view.findOccupant(seat)
-        .map(occupant -> occupant.observation().address())
+    return view.findProcess(seat)
+        .map(process -> process.observation().address())
         .orElse(mayRunAtSeat ? seat.address() : null);
   }
 
@@ -137,10 +137,10 @@ final class MemberAnalysis {
 
   /** Another process of this name may be the one that the group relies on, even its leader. */
   private String explainMissingCore(Seat seat, ProcessStatus process) {
-    return view.findOccupant(seat)
-        .map(occupant ->
+    return view.findProcess(seat)
+        .map(responder ->
             "A second process has this name, and counts for nothing (%s). Stop it, and leave the admitted process at %s running."
-                .formatted(process.detail(), occupant.observation().address()))
+                .formatted(process.detail(), responder.observation().address()))
         .orElseGet(() -> explainProcessState(process));
   }
 

@@ -69,43 +69,43 @@ class RenamedMemberTest {
   }
 
   @Test
-  void waitsForTheResidentsOfAnUnreachableGroupWhoseAddressFileMayBeOutdated() {
+  void waitsForTheHostMembersOfAnUnreachableGroupWhoseAddressFileMayBeOutdated() {
     cluster.readAddresses().put(NEW_NAME, replaceMember(2).address);
     setRunning(false);
-    assertThatThrownBy(this::findResidents).hasMessageContaining("a leader of group 0");
+    assertThatThrownBy(this::findHostMembers).hasMessageContaining("a leader of group 0");
 
     setRunning(true);
-    assertThat(findResidents()).containsExactly(NEW_NAME);
+    assertThat(findHostMembers()).containsExactly(NEW_NAME);
   }
 
   @Test
-  void waitsForAResidentsGroupThatBecomesUnreachableDuringTheMoveOfItsLeader() {
+  void waitsForAHostMembersGroupThatBecomesUnreachableDuringTheMoveOfItsLeader() {
     replaceMember(2);
     cluster.setLeader(GROUP, NEW_NAME);
 
-    assertThatThrownBy(() -> findResidents(_ -> setRunning(false)))
+    assertThatThrownBy(() -> findHostMembers(_ -> setRunning(false)))
         .hasMessageContaining("a leader of group 0");
   }
 
   @Test
-  void returnsTheResidentsOnlyIfNoneOfThemLeads() {
+  void returnsTheHostMembersOnlyIfNoneOfThemLeads() {
     replaceMember(2);
     cluster.setLeader(GROUP, NEW_NAME);
-    assertThatThrownBy(this::findResidents).hasMessageContaining("the leaders to leave");
+    assertThatThrownBy(this::findHostMembers).hasMessageContaining("the leaders to leave");
 
-    assertThat(findResidents(_ -> cluster.setLeader(GROUP, new MemberName("orders-0-0"))))
+    assertThat(findHostMembers(_ -> cluster.setLeader(GROUP, new MemberName("orders-0-0"))))
         .containsExactly(NEW_NAME);
   }
 
   @Test
-  void waitsForTheResidentsOfAnUnreachableGroupThatHasNoAddressFile() {
+  void waitsForTheHostMembersOfAnUnreachableGroupThatHasNoAddressFile() {
     cluster.hasAddressFile = false;
     replaceMember(2);
     setRunning(false);
-    assertThatThrownBy(this::findResidents).hasMessageContaining("a leader of group 0");
+    assertThatThrownBy(this::findHostMembers).hasMessageContaining("a leader of group 0");
 
     setRunning(true);
-    assertThat(findResidents()).containsExactly(NEW_NAME);
+    assertThat(findHostMembers()).containsExactly(NEW_NAME);
   }
 
   @Test
@@ -145,12 +145,12 @@ class RenamedMemberTest {
         .orElseThrow();
   }
 
-  private Set<MemberName> findResidents() {
-    return findResidents(_ -> {});
+  private Set<MemberName> findHostMembers() {
+    return findHostMembers(_ -> {});
   }
 
-  private Set<MemberName> findResidents(Consumer<Set<MemberName>> onChange) {
-    return ResidentFinder.findResidents(
+  private Set<MemberName> findHostMembers(Consumer<Set<MemberName>> onChange) {
+    return HostMemberFinder.findHostMembers(
         cluster.client,
         cluster.getProcess(NEW_NAME.value()).address::equals,
         FakeCluster.createPoller(Duration.ZERO),

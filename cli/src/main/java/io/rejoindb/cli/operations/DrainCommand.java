@@ -3,8 +3,8 @@ package io.rejoindb.cli.operations;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.operation.HostMemberFinder;
 import io.rejoindb.admin.operation.LeaderMover;
-import io.rejoindb.admin.operation.ResidentFinder;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
@@ -50,7 +50,7 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() {
     AdminClient client = cluster.openClient();
     Set<MemberName> names =
-        ResidentFinder.findResidents(
+        HostMemberFinder.findHostMembers(
             client,
             this::isOnHost,
             report.createPoller(restart.stepTimeout),
@@ -60,7 +60,7 @@ public final class DrainCommand implements Callable<Integer> {
     }
     if (hook != null) {
       return restart.restartMembers(
-          client, hook, client.getGroupsOf(names), this::isResident, this::isOnHost, report);
+          client, hook, client.getGroupsOf(names), this::isHostMember, this::isOnHost, report);
     }
     StopSafety safety = client.checkSafeToStop(names);
     report.printReport(
@@ -80,7 +80,7 @@ public final class DrainCommand implements Callable<Integer> {
                 group, name -> !names.contains(name), report.createPoller(restart.stepTimeout)));
   }
 
-  private boolean isResident(MemberStatus member) {
+  private boolean isHostMember(MemberStatus member) {
     return member.listAddresses().stream().anyMatch(this::isOnHost);
   }
 

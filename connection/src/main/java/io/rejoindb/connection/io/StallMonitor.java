@@ -31,7 +31,7 @@ public final class StallMonitor {
     this.output = output;
   }
 
-  /** Restarts the time for which the connection may keep others waiting for its overdraft. */
+  /** Restarts the time for which the connection may keep others waiting for its overcommit. */
   public void recordGrant() {
     blockingCheckCount = 0;
   }

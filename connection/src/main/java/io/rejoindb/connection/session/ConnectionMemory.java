@@ -37,7 +37,7 @@ public record ConnectionMemory(
     return Stream.of(input, requests, replies, output).anyMatch(MemoryAccount::exceedsAllowance);
   }
 
-  /** Returns whether other connections wait for an overdraft that this one holds. */
+  /** Returns whether other connections wait for an overcommit that this one holds. */
   public boolean isBlockingOthers() {
     return requests.isBlockingOthers() || replies.isBlockingOthers();
   }

@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Registers newcomers as learners. It never lets one displace a better copy, or twins thrash. */
+/**
+ * Registers newcomers as learners. It never lets one displace a better copy, or duplicates thrash.
+ */
 final class Admission {
   private record Displacement(long time, long nextDelay) {}
 

@@ -11,7 +11,7 @@ public final class MemoryAccount {
   /** What the account may use beyond its allowance. */
   long grantedBytes;
 
-  /** The part of {@link #grantedBytes} that is from the pool. The rest is an overdraft. */
+  /** The part of {@link #grantedBytes} that is from the pool. The rest is an overcommit. */
   long pooledBytes;
 
   MemoryAccount(MemoryBudget budget, MemoryUse use) {
@@ -28,7 +28,7 @@ public final class MemoryAccount {
     return grantedBytes > 0;
   }
 
-  /** Returns whether other accounts wait for the overdraft that this one holds. */
+  /** Returns whether other accounts wait for the overcommit that this one holds. */
   public boolean isBlockingOthers() {
     return budget.isBlockingOthers(this);
   }
@@ -36,7 +36,7 @@ public final class MemoryAccount {
   synchronized boolean tryReserve(long bytes) {
     long excessBytes = computeExcess(bytes);
     boolean isGranted =
-        (!isOverdrawn() && excessBytes <= grantedBytes)
+        (!isOvercommitted() && excessBytes <= grantedBytes)
             || (excessBytes <= use.getMaxOptionalBytes() && budget.tryGrow(this, excessBytes));
     usedBytes += isGranted ? bytes : 0;
     return isGranted;
@@ -60,7 +60,7 @@ public final class MemoryAccount {
   synchronized void release(long bytes) {
     usedBytes -= bytes;
     long excessBytes = computeExcess(0);
-    if (isOverdrawn() || MemoryBudget.roundUpToBlock(excessBytes) < grantedBytes) {
+    if (isOvercommitted() || MemoryBudget.roundUpToBlock(excessBytes) < grantedBytes) {
       budget.shrink(this, excessBytes);
     }
   }
@@ -69,7 +69,7 @@ public final class MemoryAccount {
     budget.cancelWait(this);
   }
 
-  boolean isOverdrawn() {
+  boolean isOvercommitted() {
     return grantedBytes > pooledBytes;
   }
 

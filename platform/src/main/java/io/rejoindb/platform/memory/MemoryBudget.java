@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An account may hold a <em>share</em> that shrinks as the pool fills, so the largest accounts
  * stop growing first and the smallest last. For each {@link MemoryUse}, one account at a time may
- * <em>overdraw</em> for the work that it cannot progress without, in the order of asking. Accounts
- * that hold memory and wait for more therefore never deadlock, whatever the limit.
+ * <em>overcommit</em> for the work that it cannot progress without, in the order of asking.
+ * Accounts that hold memory and wait for more therefore never deadlock, whatever the limit.
  */
 public final class MemoryBudget {
   /** While its share permits, an account takes whole blocks, so that it seldom needs this lock. */
@@ -25,7 +25,7 @@ public final class MemoryBudget {
   private static final int REQUIRED_SHARE_DIVISOR = 32;
 
   private final long limitBytes;
-  private final Map<MemoryUse, Overdraft> overdrafts = new EnumMap<>(MemoryUse.class);
+  private final Map<MemoryUse, Overcommit> overcommits = new EnumMap<>(MemoryUse.class);
   private long pooledBytes;
   private long grantedBytes;
 
@@ -34,7 +34,7 @@ public final class MemoryBudget {
 
   private record Waiter(long bytes, Runnable onAvailable) {}
 
-  private static final class Overdraft {
+  private static final class Overcommit {
     final SequencedMap<MemoryAccount, Waiter> waiters = new LinkedHashMap<>();
     @Nullable MemoryAccount holder;
   }
@@ -52,7 +52,7 @@ public final class MemoryBudget {
     return limitBytes;
   }
 
-  /** Returns what all accounts hold beyond their allowances, including overdrafts. */
+  /** Returns what all accounts hold beyond their allowances, including overcommits. */
   public synchronized long getReservedBytes() {
     return grantedBytes;
   }
@@ -64,11 +64,11 @@ public final class MemoryBudget {
 
   /** Returns whether any account waits for memory. */
   public synchronized boolean hasWaiters() {
-    return overdrafts.keySet().stream().anyMatch(this::hasWaiters);
+    return overcommits.keySet().stream().anyMatch(this::hasWaiters);
   }
 
   synchronized boolean isBlockingOthers(MemoryAccount account) {
-    return account.equals(getOverdraft(account.use).holder) && hasWaiters(account.use);
+    return account.equals(getOvercommit(account.use).holder) && hasWaiters(account.use);
   }
 
   /** Grants {@code account} at least {@code bytes} in total, if that is within its share. */
@@ -81,10 +81,10 @@ public final class MemoryBudget {
       return false;
     }
     long newBytes = roundUpToBlock(bytes) <= shareBytes ? roundUpToBlock(bytes) : bytes;
-    boolean wasOverdrawn = account.isOverdrawn();
+    boolean wasOvercommitted = account.isOvercommitted();
     setGrant(account, newBytes, newBytes);
-    if (wasOverdrawn) {
-      passOverdraft(account);
+    if (wasOvercommitted) {
+      passOvercommit(account);
     }
     return true;
   }
@@ -93,13 +93,13 @@ public final class MemoryBudget {
     if (tryGrowWithin(account, bytes, computeShare(pooledBytes, REQUIRED_SHARE_DIVISOR))) {
       return true;
     }
-    Overdraft overdraft = getOverdraft(account.use);
-    if (overdraft.holder == null || overdraft.holder.equals(account)) {
-      overdraft.holder = account;
+    Overcommit overcommit = getOvercommit(account.use);
+    if (overcommit.holder == null || overcommit.holder.equals(account)) {
+      overcommit.holder = account;
       setGrant(account, bytes, account.pooledBytes);
       return true;
     }
-    overdraft.waiters.put(account, new Waiter(bytes, onAvailable));
+    overcommit.waiters.put(account, new Waiter(bytes, onAvailable));
     minWaitingBytes = Math.min(minWaitingBytes, bytes);
     return false;
   }
@@ -109,11 +109,11 @@ public final class MemoryBudget {
   }
 
   synchronized void shrink(MemoryAccount account, long bytes) {
-    boolean wasOverdrawn = account.isOverdrawn();
+    boolean wasOvercommitted = account.isOvercommitted();
     long newPooledBytes = Math.min(account.pooledBytes, roundUpToBlock(bytes));
     setGrant(account, Math.max(bytes, newPooledBytes), newPooledBytes);
-    if (wasOverdrawn) {
-      passOverdraft(account);
+    if (wasOvercommitted) {
+      passOvercommit(account);
     }
     if (minWaitingBytes <= computeShare(pooledBytes, REQUIRED_SHARE_DIVISOR)) {
       notifyWaitersThatFit();
@@ -121,8 +121,8 @@ public final class MemoryBudget {
   }
 
   synchronized void cancelWait(MemoryAccount account) {
-    getOverdraft(account.use).waiters.remove(account);
-    passOverdraft(account);
+    getOvercommit(account.use).waiters.remove(account);
+    passOvercommit(account);
   }
 
   static long roundUpToBlock(long bytes) {
@@ -141,12 +141,12 @@ public final class MemoryBudget {
     account.pooledBytes = newPooledBytes;
   }
 
-  /** Gives the overdraft to the first waiter, if {@code account} holds it without using it. */
-  private void passOverdraft(MemoryAccount account) {
-    Overdraft overdraft = getOverdraft(account.use);
-    if (account.equals(overdraft.holder) && !account.isOverdrawn()) {
-      Map.Entry<MemoryAccount, Waiter> next = overdraft.waiters.pollFirstEntry();
-      overdraft.holder = next == null ? null : next.getKey();
+  /** Gives the overcommit to the first waiter, if {@code account} holds it without using it. */
+  private void passOvercommit(MemoryAccount account) {
+    Overcommit overcommit = getOvercommit(account.use);
+    if (account.equals(overcommit.holder) && !account.isOvercommitted()) {
+      Map.Entry<MemoryAccount, Waiter> next = overcommit.waiters.pollFirstEntry();
+      overcommit.holder = next == null ? null : next.getKey();
       if (next != null) {
         next.getValue().onAvailable.run();
       }
@@ -157,8 +157,8 @@ public final class MemoryBudget {
   private void notifyWaitersThatFit() {
     long promisedBytes = pooledBytes;
     minWaitingBytes = Long.MAX_VALUE;
-    for (Overdraft overdraft : overdrafts.values()) {
-      for (Waiter waiter : overdraft.waiters.values()) {
+    for (Overcommit overcommit : overcommits.values()) {
+      for (Waiter waiter : overcommit.waiters.values()) {
         if (waiter.bytes <= computeShare(promisedBytes, REQUIRED_SHARE_DIVISOR)) {
           promisedBytes += waiter.bytes;
           waiter.onAvailable.run();
@@ -170,10 +170,10 @@ public final class MemoryBudget {
   }
 
   private boolean hasWaiters(MemoryUse use) {
-    return !getOverdraft(use).waiters.isEmpty();
+    return !getOvercommit(use).waiters.isEmpty();
   }
 
-  private Overdraft getOverdraft(MemoryUse use) {
-    return overdrafts.computeIfAbsent(use, _ -> new Overdraft());
+  private Overcommit getOvercommit(MemoryUse use) {
+    return overcommits.computeIfAbsent(use, _ -> new Overcommit());
   }
 }

@@ -49,26 +49,26 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void passesTheOverdraftInOrderAndSkipsAWaiterThatGivesUp() {
+  void passesTheOvercommitInOrderAndSkipsAWaiterThatGivesUp() {
     List<Reservation> reservations =
         Stream.generate(() -> createReservation(MemoryUse.REQUESTS)).limit(3).toList();
     List<Integer> notifiedIndexes = new ArrayList<>();
-    IntPredicate overdraw =
+    IntPredicate overcommit =
         index ->
             reservations
                 .get(index)
                 .resizeOrWait(2L * LIMIT_BYTES, () -> notifiedIndexes.add(index));
-    assertThat(IntStream.range(0, 3).filter(overdraw)).containsExactly(0);
+    assertThat(IntStream.range(0, 3).filter(overcommit)).containsExactly(0);
     assertThat(createReservation(MemoryUse.REPLIES).resizeOrWait(2L * LIMIT_BYTES, () -> {}))
         .isTrue();
 
     reservations.get(0).release();
     assertThat(notifiedIndexes).containsExactly(1);
-    assertThat(overdraw.test(2)).isFalse();
+    assertThat(overcommit.test(2)).isFalse();
 
     reservations.get(1).release();
     assertThat(notifiedIndexes).containsExactly(1, 2);
-    assertThat(overdraw.test(2)).isTrue();
+    assertThat(overcommit.test(2)).isTrue();
   }
 
   /** Each task holds a growing request, then also a growing reply, and runs only when notified. */

@@ -161,7 +161,7 @@ final class Metrics {
         "Responsive voters beyond the quorum; from the leader.",
         labels,
         StopSafety.countSpareVoters(core, Set.of()));
-    // Twins share a name, and a label set may occur only once.
+    // Duplicates share a name, and a label set may occur only once.
     Map<MemberName, Long> lagByName = new TreeMap<>();
     for (FollowerStatus follower : core.followers()) {
       if (follower.role() != Role.ABSENT && !isWitness(core, follower.peer().name())) {

@@ -226,7 +226,7 @@ final class DataMember implements Member {
         node.getConfig().get(Settings.SCRUB_INTERVAL), () -> node.getView(group).leader() != null);
     moveHost.attachVolume(disk);
     newCore.start(state, log, storage, gossip, spreadCache);
-    warmer.reportWarmth();
+    warmer.reportWarmUpState();
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(volume, storage);
   }

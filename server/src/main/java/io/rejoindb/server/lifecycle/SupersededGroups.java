@@ -13,7 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The groups in which another process of this witness, its twin, has been admitted. Each group
+ * The groups in which another process of this witness, its duplicate, has been admitted. Each group
  * admits the two in its own order, so both may be superseded in some groups only. One then exits,
  * and the other rejoins the groups that it lost.
  */
@@ -21,7 +21,8 @@ final class SupersededGroups {
   private static final long CHECK_INTERVAL_MILLIS = 500;
 
   /**
-   * A state must last this many checks, which lets the twins connect and the other groups decide.
+   * A state must last this many checks, which lets the duplicates connect and the other groups
+   * decide.
    */
   private static final int MIN_CHECK_COUNT = 4;
 
@@ -51,17 +52,18 @@ final class SupersededGroups {
   }
 
   private void scheduleCheck() {
-    node.getEventLoop().schedule(this::checkTwins, CHECK_INTERVAL_MILLIS, MILLISECONDS);
+    node.getEventLoop().schedule(this::checkDuplicates, CHECK_INTERVAL_MILLIS, MILLISECONDS);
   }
 
-  private void checkTwins() {
-    Map<UUID, Set<GroupId>> twins = node.getNetwork().listTwinGroups();
+  private void checkDuplicates() {
+    Map<UUID, Set<GroupId>> duplicates = node.getNetwork().listDuplicateGroups();
     List<GroupId> abandonedGroups =
         groups.stream()
-            .filter(group -> twins.values().stream().noneMatch(hosted -> hosted.contains(group)))
+            .filter(
+                group -> duplicates.values().stream().noneMatch(hosted -> hosted.contains(group)))
             .toList();
     boolean mustYield =
-        abandonedGroups.isEmpty() && twins.entrySet().stream().anyMatch(this::winsSplit);
+        abandonedGroups.isEmpty() && duplicates.entrySet().stream().anyMatch(this::winsSplit);
     splitCheckCount = mustYield ? splitCheckCount + 1 : 0;
     abandonedCheckCount = abandonedGroups.isEmpty() ? 0 : abandonedCheckCount + 1;
     if (splitCheckCount >= MIN_CHECK_COUNT) {
@@ -83,9 +85,9 @@ final class SupersededGroups {
     }
   }
 
-  /** Returns whether {@code twin} is superseded too, and has the higher instance id. */
-  private boolean winsSplit(Map.Entry<UUID, Set<GroupId>> twin) {
-    return !twin.getValue().containsAll(listOtherGroups())
-        && twin.getKey().compareTo(node.getConnector().getSelf().instanceId()) > 0;
+  /** Returns whether {@code duplicate} is superseded too, and has the higher instance id. */
+  private boolean winsSplit(Map.Entry<UUID, Set<GroupId>> duplicate) {
+    return !duplicate.getValue().containsAll(listOtherGroups())
+        && duplicate.getKey().compareTo(node.getConnector().getSelf().instanceId()) > 0;
   }
 }

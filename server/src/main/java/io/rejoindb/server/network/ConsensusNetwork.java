@@ -141,7 +141,7 @@ public final class ConsensusNetwork {
   }
 
   /** Returns the groups of each other responsive process of this name, by its instance id. */
-  public Map<UUID, Set<GroupId>> listTwinGroups() {
+  public Map<UUID, Set<GroupId>> listDuplicateGroups() {
     return links.values().stream()
         .filter(
             link -> link.getRemote().name().equals(transport.getSelf().name()) && !link.isStalled())

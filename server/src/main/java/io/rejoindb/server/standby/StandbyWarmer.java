@@ -53,7 +53,7 @@ public final class StandbyWarmer {
   }
 
   /** Tells the present core whether the process is warm. Any thread may call it. */
-  public void reportWarmth() {
+  public void reportWarmUpState() {
     node.callCore(
         group,
         replica -> {
@@ -135,7 +135,7 @@ public final class StandbyWarmer {
   private void markWarm() {
     if (!isWarm) {
       isWarm = true;
-      reportWarmth();
+      reportWarmUpState();
     }
   }
 }

@@ -153,10 +153,10 @@ class ServerProcessTest {
     for (MemberName member : stoppedMembers) {
       cluster.getRun(member.value()).stop();
     }
-    Run twin =
-        cluster.start(name.value(), directory.resolve("twin"), TestAddresses.assignAddress());
+    Run duplicate =
+        cluster.start(name.value(), directory.resolve("duplicate"), TestAddresses.assignAddress());
     survivor.awaitEvent(LifecycleEvent.SUPERSEDED);
-    twin.stop();
+    duplicate.stop();
     stoppedMembers.forEach(member -> cluster.start(member.value()));
 
     awaitReady(name, cluster.getAddress(name.value()), Duration.ofSeconds(5));
@@ -176,7 +176,7 @@ class ServerProcessTest {
     cluster.getRun(name.value()).stop();
     // Group 0 admits the empty volume first, and group 1 prefers the matching one.
     Address firstAddress = TestAddresses.assignAddress();
-    Run first = cluster.start(name.value(), directory.resolve("twin"), firstAddress);
+    Run first = cluster.start(name.value(), directory.resolve("duplicate"), firstAddress);
     first.awaitEvent(ReplicaEvent.Kind.PROVEN);
     Run second = cluster.start(name.value());
     first.awaitEvent(LifecycleEvent.SUPERSEDED);

@@ -29,11 +29,11 @@ final class RecoveryScenarios {
   }
 
   /** Two processes of C get no entries, and each is paused in turn. One must survive. */
-  static void pauseTwinsInTurn(Script script) {
-    pauseTwinsInTurn(script, () -> {});
+  static void pauseDuplicatesInTurn(Script script) {
+    pauseDuplicatesInTurn(script, () -> {});
   }
 
-  static void pauseTwinsInTurn(Script script, Runnable beforeResume) {
+  static void pauseDuplicatesInTurn(Script script, Runnable beforeResume) {
     script.cutPower("C");
     var clone = script.copyVolumes("C");
     script.dropEntriesTo("C");

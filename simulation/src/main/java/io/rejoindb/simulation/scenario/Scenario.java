@@ -61,7 +61,7 @@ public enum Scenario {
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
-  PAUSE_TWINS_IN_TURN(3, 0, RecoveryScenarios::pauseTwinsInTurn),
+  PAUSE_DUPLICATES_IN_TURN(3, 0, RecoveryScenarios::pauseDuplicatesInTurn),
   ABANDON_HISTORY_OF_MAJORITY(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonHistoryOfMajority),
   ROLL_BACK_TO_DECLARATION(3, 0, RecoveryScenarios::rollBackToDeclaration),

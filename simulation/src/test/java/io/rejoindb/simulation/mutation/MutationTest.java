@@ -87,7 +87,7 @@ class MutationTest {
     "ROLL_BACK_WITNESS_TO_REPLACED_HISTORY, consensus.rejoin.Fencing, && isAwaitedWitness(report), && false",
     "RECOVER_BESIDE_HUNG_DONOR, consensus.recovery.Evidence, 'isRedundantDonor(donor, offer.owner())', false",
     "RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS, consensus.recovery.Precedence, 'hearsAwaitedMembers(evidence, better)', false",
-    "PAUSE_TWINS_IN_TURN, consensus.membership.Admission, '&& !mayExitAsSuperseded(progress, seat)', ''",
+    "PAUSE_DUPLICATES_IN_TURN, consensus.membership.Admission, '&& !mayExitAsSuperseded(progress, seat)', ''",
     "DECLARE_ADDED_MEMBER_LOST, consensus.recovery.LossDeclarations, if (seat == null) { return false;, if (seat == null) { return true;",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",

@@ -16,17 +16,17 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Finds the members that have an address on one machine. */
-public final class ResidentFinder {
-  private ResidentFinder() {}
+public final class HostMemberFinder {
+  private HostMemberFinder() {}
 
   /**
    * Returns the members with an address that {@code isOnHost} accepts, from a status round in which
    * every group has a leader elsewhere. Other members and the address file can have outdated names
    * and addresses.
    *
-   * @param leaderMover gets the possible residents of a round in which one of them may lead
+   * @param leaderMover gets the possible host members of a round in which one of them may lead
    */
-  public static Set<MemberName> findResidents(
+  public static Set<MemberName> findHostMembers(
       AdminClient client,
       Predicate<Address> isOnHost,
       Poller poller,
@@ -34,18 +34,18 @@ public final class ResidentFinder {
     for (int roundIndex = 0; ; roundIndex++) {
       Set<MemberName> names = new HashSet<>();
       List<GroupId> leaderlessGroups = new ArrayList<>();
-      boolean mayResidentLead = false;
+      boolean mayHostMemberLead = false;
       for (GroupView view : client.observeGroups(client.getConfig().getLayout().getGroups())) {
-        List<MemberName> residents = listResidents(view, isOnHost);
-        names.addAll(residents);
+        List<MemberName> hostMembers = listHostMembers(view, isOnHost);
+        names.addAll(hostMembers);
         var leader = view.findLeader();
         if (leader.isEmpty()) {
           leaderlessGroups.add(view.group());
         }
-        mayResidentLead |=
-            leader.isEmpty() ? !residents.isEmpty() : residents.contains(leader.get().name());
+        mayHostMemberLead |=
+            leader.isEmpty() ? !hostMembers.isEmpty() : hostMembers.contains(leader.get().name());
       }
-      if (mayResidentLead) {
+      if (mayHostMemberLead) {
         leaderMover.accept(names);
       } else if (leaderlessGroups.isEmpty()) {
         return names;
@@ -59,7 +59,7 @@ public final class ResidentFinder {
     }
   }
 
-  private static List<MemberName> listResidents(GroupView view, Predicate<Address> isOnHost) {
+  private static List<MemberName> listHostMembers(GroupView view, Predicate<Address> isOnHost) {
     return GroupAnalysis.analyze(view).members().stream()
         .filter(member -> member.listAddresses().stream().anyMatch(isOnHost))
         .map(MemberStatus::name)

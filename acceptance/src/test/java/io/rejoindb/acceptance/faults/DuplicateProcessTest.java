@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two processes of one name run on clones of one volume, under checked load. */
 @Execution(ExecutionMode.CONCURRENT)
-class TwinsTest {
+class DuplicateProcessTest {
 
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -50,7 +50,8 @@ class TwinsTest {
   /** By name, each side of the partition has three of five members. */
   @ParameterizedTest(name = "the original runs on: {0}")
   @ValueSource(booleans = {true, false})
-  void twinsOnBothSidesOfAPartitionEndWithOneSurvivor(boolean originalRunsOn) throws Exception {
+  void duplicatesOnBothSidesOfAPartitionEndWithOneSurvivor(boolean originalRunsOn)
+      throws Exception {
     MemberName name = members.getFirst();
     ServerProcess original = cluster.getProcess(name);
     Path clone = cluster.getVolumes().copyVolume(original);
@@ -63,36 +64,37 @@ class TwinsTest {
       original.kill();
       original = cluster.start(name);
     }
-    List<ServerProcess> twins = List.of(original, startTwin(name, clone, cloneAddress));
-    twins.forEach(ServerProcess::expectExit);
+    List<ServerProcess> duplicates = List.of(original, startDuplicate(name, clone, cloneAddress));
+    duplicates.forEach(ServerProcess::expectExit);
     cluster.getAddresses().publishAddresses(List.of(name));
-    assertServesNothing(twins.getLast());
+    assertServesNothing(duplicates.getLast());
     if (originalRunsOn) {
       load.waitForWrites();
     }
     setPartitioned(firstSide, secondSide, false);
 
     Conditions.waitUntil(
-        "one twin to exit", () -> !twins.stream().allMatch(ServerProcess::isAlive));
+        "one duplicate to exit", () -> !duplicates.stream().allMatch(ServerProcess::isAlive));
     ServerProcess survivor =
-        twins.stream().filter(ServerProcess::isAlive).findFirst().orElseThrow();
+        duplicates.stream().filter(ServerProcess::isAlive).findFirst().orElseThrow();
     survivor.waitForEvent("PROVEN", TIMEOUT);
     load.waitForWrites();
     load.verify();
-    assertThat(twins)
-        .extracting(twin -> twin.findTreatment().orElseThrow())
+    assertThat(duplicates)
+        .extracting(duplicate -> duplicate.findTreatment().orElseThrow())
         .containsExactlyInAnyOrder(Treatment.ADMITTED, Treatment.FENCED);
   }
 
   @Test
-  void twinsThatASchedulerAlwaysRestartsDisplaceEachOtherAtGrowingIntervals() throws Exception {
+  void duplicatesThatASchedulerAlwaysRestartsDisplaceEachOtherAtGrowingIntervals()
+      throws Exception {
     MemberName name = members.getLast();
     ServerProcess holder = cluster.getProcess(name);
     Path volume = cluster.getVolumes().copyVolume(holder);
     Address address = cluster.getAddresses().getSpareAddress(name);
 
     for (int round = 0; round < 4; round++) {
-      ServerProcess newcomer = startTwin(name, volume, address);
+      ServerProcess newcomer = startDuplicate(name, volume, address);
       assertThat(holder.waitForExit(TIMEOUT)).isEqualTo(ServerProcess.EXIT_SUPERSEDED);
       volume = holder.getVolume();
       address = holder.getAddress();
@@ -115,20 +117,21 @@ class TwinsTest {
     load.verifyNoFailedRequest();
   }
 
-  private ServerProcess startTwin(MemberName name, Path volume, Address address) throws Exception {
+  private ServerProcess startDuplicate(MemberName name, Path volume, Address address)
+      throws Exception {
     cluster.getVolumes().attachVolume(name, volume);
     cluster.getAddresses().moveToSpareAddress(name);
     assertThat(cluster.getAddresses().getAddress(name)).isEqualTo(address);
     return cluster.start(name);
   }
 
-  private static void assertServesNothing(ServerProcess twin) throws IOException {
-    twin.waitForEvent("GENERATION_OPENED", TIMEOUT);
-    try (RespConnection connection = new RespConnection(twin.getAddress())) {
+  private static void assertServesNothing(ServerProcess duplicate) throws IOException {
+    duplicate.waitForEvent("GENERATION_OPENED", TIMEOUT);
+    try (RespConnection connection = new RespConnection(duplicate.getAddress())) {
       assertThat(connection.call("SET", KEY, "minority")).isInstanceOf(Reply.SimpleError.class);
       assertThat(connection.call("GET", KEY)).isInstanceOf(Reply.SimpleError.class);
     }
-    assertThat(twin.hasLoggedEvent("PROVEN")).isFalse();
+    assertThat(duplicate.hasLoggedEvent("PROVEN")).isFalse();
   }
 
   private Address getAddress(int memberIndex) {

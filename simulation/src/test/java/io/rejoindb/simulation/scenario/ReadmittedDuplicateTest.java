@@ -6,9 +6,9 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.Test;
 
-class ReadmittedTwinTest {
+class ReadmittedDuplicateTest {
   @Test
-  void oneTwinSurvivesALeaderChange() {
+  void oneDuplicateSurvivesALeaderChange() {
     Environment environment = Environment.create(0, Trace.Output.NONE);
     Script script =
         new Script(
@@ -16,6 +16,6 @@ class ReadmittedTwinTest {
                 environment, new Group.Shape(3, 0), Scenario.SETTINGS, Checkers.Scope.ALL));
     script.createGroup("A");
 
-    RecoveryScenarios.pauseTwinsInTurn(script, () -> script.transferLeadership("B"));
+    RecoveryScenarios.pauseDuplicatesInTurn(script, () -> script.transferLeadership("B"));
   }
 }
