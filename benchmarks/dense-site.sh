@@ -2,7 +2,7 @@
 # Usage: dense-site.sh OUTPUT_DIRECTORY GROUP_COUNT
 # Runs a whole site on this machine in the dense profile, under a light, checked load. Measures what
 # each replica uses once the leaders have settled, and then kills and restarts every process.
-# Prints a JSON report. The logs stay in OUTPUT_DIRECTORY, which must be new. See docs/scale.md.
+# Prints a JSON report. The logs stay in OUTPUT_DIRECTORY, which must be new. See journal/figures-many-machines.md.
 # Environment: MACHINE_COUNT (12), BASE_PORT (12000), SITE_LAUNCHER (this checkout's).
 . "$(dirname "$0")/loopback-site.sh"
 

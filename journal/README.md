@@ -115,3 +115,8 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [history-checker](history-checker.md): Checking every operation of a large history
 - [independent-check](independent-check.md): The audit, and what it found
 - [promise-conflicts](promise-conflicts.md): Statements of the manual that contradicted each other
+
+## Figures of earlier builds
+
+- [figures-one-machine](figures-one-machine.md): Restarts, throughput, catch-up and costs, beside etcd and SOFAJRaft
+- [figures-many-machines](figures-many-machines.md): The slice beside etcd and MongoDB, and 400 groups

@@ -1,7 +1,7 @@
 # The worst gaps among the commands
 
 `benchmarks/driver operations --families 7,300,9000` times 43 cases at three sizes, through the Java client and Jedis. The floor is a `GET` or `SET`
-of as many bytes. These are medians in ms from the first run, on a busy VM. [docs/performance.md](../docs/performance.md#command-families) has the results.
+of as many bytes. These are medians in ms from the first run, on a busy VM. [docs/performance.md](figures-one-machine.md#command-families) has the results.
 
 | Case | Time | Floor | Cause | Decision |
 | --- | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 Usage per replica had been plotted only from 12 VMs, soon after `init`. Gossip there was 218 to 2,010 bytes/s, with no
 trend, because leaders were still moving. `benchmarks/dense-site.sh` waits for 30 s without a move, and gives 234 to 246.
-[docs/scale.md](../docs/scale.md#growth-with-the-number-of-groups) has the figures. Nothing per replica grew with the
+[docs/scale.md](figures-many-machines.md#growth-with-the-number-of-groups) has the figures. Nothing per replica grew with the
 site, so the product was not changed.
 
 ## Threads

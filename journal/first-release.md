@@ -1,6 +1,6 @@
 # Measurements of release 0.1.0
 
-These are the complete tables of that release, or of a build that led to it. [Performance](../docs/performance.md) has the later figures,
+These are the complete tables of that release, or of a build that led to it. [Performance](figures-one-machine.md) has the later figures,
 and summarizes those that were not measured again. Unless stated, one group of five and a witness shared an idle 32-vCPU AMD EPYC VM and one
 virtual disk with the load generator. The events had 150 `SET`s and 625 `GET`s a second on 10,000 Zipf-distributed keys, and their times are in ms.
 
@@ -62,16 +62,16 @@ a p99 of 2.7 to 5.3 ms there, so most latencies are higher than in the table.
 
 | Event | RejoinDB | etcd |
 | --- | --- | --- |
-| Steady | [Plot](../docs/plots/steady.rejoindb.svg) | [Plot](../docs/plots/steady.etcd.svg) |
-| Rolling restart | [Plot](../docs/plots/rolling-restart.rejoindb.svg) | [Plot](../docs/plots/rolling-restart.etcd.svg) |
-| With a kill and an empty volume | [Plot](../docs/plots/rolling-restart-faulty.rejoindb.svg) | |
-| At 5,000 writes/s + 20,000 reads/s | [Plot](../docs/plots/rolling-restart-hot.rejoindb.svg) | |
-| Leader killed | [Plot](../docs/plots/leader-kill.rejoindb.svg) | [Plot](../docs/plots/leader-kill.etcd.svg) |
-| Leader paused | [Plot](../docs/plots/leader-pause.rejoindb.svg) | [Plot](../docs/plots/leader-pause.etcd.svg) |
-| Leader cut off | [Plot](../docs/plots/leader-partition.rejoindb.svg) | |
-| Restart | [Plot](../docs/plots/restart.rejoindb.svg) | [Plot](../docs/plots/restart.etcd.svg) |
-| Cold restart | [Plot](../docs/plots/cold-restart.rejoindb.svg) | [Plot](../docs/plots/cold-restart.etcd.svg) |
-| Overload | [Plot](../docs/plots/overload.rejoindb.svg) | |
+| Steady | [Plot](plots/steady.rejoindb.svg) | [Plot](plots/steady.etcd.svg) |
+| Rolling restart | [Plot](plots/rolling-restart.rejoindb.svg) | [Plot](plots/rolling-restart.etcd.svg) |
+| With a kill and an empty volume | [Plot](plots/rolling-restart-faulty.rejoindb.svg) | |
+| At 5,000 writes/s + 20,000 reads/s | [Plot](plots/rolling-restart-hot.rejoindb.svg) | |
+| Leader killed | [Plot](plots/leader-kill.rejoindb.svg) | [Plot](plots/leader-kill.etcd.svg) |
+| Leader paused | [Plot](plots/leader-pause.rejoindb.svg) | [Plot](plots/leader-pause.etcd.svg) |
+| Leader cut off | [Plot](plots/leader-partition.rejoindb.svg) | |
+| Restart | [Plot](plots/restart.rejoindb.svg) | [Plot](plots/restart.etcd.svg) |
+| Cold restart | [Plot](plots/cold-restart.rejoindb.svg) | [Plot](plots/cold-restart.etcd.svg) |
+| Overload | [Plot](plots/overload.rejoindb.svg) | |
 
 ## Needless elections
 

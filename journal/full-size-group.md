@@ -31,7 +31,7 @@ RocksDB alone, on the loaded files and 4 vCPUs, in µs of CPU time:
 
 The disk served 78,000 random reads/s to 32 threads, at 22 µs of CPU time each, and the loaded leader asks for 18,000. So the leader's
 CPU is the limit. At the third row's rates, misses alone cost about 20 µs per operation in the page cache, and 70 µs under the limit. On 8 vCPUs that allows
-400,000 and 115,000 operations/s. The [measured rates](../docs/performance.md#a-group-at-full-size) are a seventh and a third of that. On those
+400,000 and 115,000 operations/s. The [measured rates](figures-one-machine.md#a-group-at-full-size) are a seventh and a third of that. On those
 machines 1,000 cached partitions reached only 46,000 to 68,000 in their first 15 s, and the leader was a third idle with the large data set: a
 connection waits for each batch of misses before its next.
 

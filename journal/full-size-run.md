@@ -84,7 +84,7 @@ again, and group 0's bulk data only by half.
 
 ## The second run
 
-[docs/scale.md](../docs/scale.md) has the figures. In between came [cheaper handovers](site-handovers.md),
+[docs/scale.md](figures-many-machines.md) has the figures. In between came [cheaper handovers](site-handovers.md),
 [leaders that avoid steal](contended-machines.md), a [bound on follower lag](follower-lag.md), [catch-up on small disks](small-disks.md)
 and a [new balancer](leader-balancing.md). The machines also had a third core, so the two runs do not separate the code's gain from the machines'.
 

@@ -25,7 +25,7 @@ a running one answered 23 and failed 17, and a new one failed all, with `WRONGGR
 
 ## On separate machines
 
-[scale.md](../docs/scale.md#moving-slots) has the set-up. Every line is one run. None had a failed request, and no finished check a violation.
+[scale.md](figures-many-machines.md#moving-slots) has the set-up. Every line is one run. None had a failed request, and no finished check a violation.
 
 | Run | Result |
 | --- | --- |

@@ -107,5 +107,5 @@ The comparison uses the best row.
 ## Still open
 
 - The applier is one thread. Not tried: inserting from several threads, or writing table files without a skip list.
-- Several groups on one machine share its cores with their JVMs' compilers; see [the figures](../docs/performance.md#throughput).
+- Several groups on one machine share its cores with their JVMs' compilers; see [the figures](figures-one-machine.md#throughput).
 - Not tried: encoding an entry once for all followers, and io_uring.

@@ -31,7 +31,7 @@ A review of build ad7e6fde listed the places where one page promised more than a
 
 A [second reading](changed-fault-tests.md#arguments) found that the rows on handovers, volumes and restores are partly choices, and that a stalled pipeline of redis-py can still pass a refusal.
 
-A leader slows commits for a follower that copies the log, but not for one that needs a snapshot, as one that is 20 GB behind does. The limit on write latency during that catch-up is [measured](../docs/performance.md).
+A leader slows commits for a follower that copies the log, but not for one that needs a snapshot, as one that is 20 GB behind does. The limit on write latency during that catch-up is [measured](figures-one-machine.md).
 
 ## Tests of the stronger statements
 

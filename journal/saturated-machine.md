@@ -3,7 +3,7 @@
 ## Problem
 
 A rolling restart of 24 groups on 32 cores should keep the worst group's write p99 at 50 ms, and 60 groups should not collapse.
-[docs/performance.md](../docs/performance.md#many-groups-on-one-machine) has the results. Both targets are missed.
+[docs/performance.md](figures-one-machine.md#many-groups-on-one-machine) has the results. Both targets are missed.
 
 The work used a quarter of each case on three 8-vCPU AMD EPYC VMs, whose hosts were busy:
 

@@ -320,3 +320,15 @@ The first guess, that the operator should detach more volumes, changed nothing a
 Seeds 420120121 at da9be6f9 and 511035554 at 71e1705a did not converge because of the model. A member was down during `force-recover`, and so held only the ancestor history.
 Further damage left the forced history without a majority of matching volumes, and the group was right to refuse. `FaultBound` counted that member's disk as intact, so the operator did nothing.
 It now forces a recovery in exactly that state, and both seeds converge. The fault bound is unchanged, so every invariant stays on.
+
+## Long runs
+
+| Build | Seeds | Failed |
+| --- | --- | --- |
+| [Without slot moves and the change feed](simulation-findings.md#eleven-million-seeds) | 11,112,509 | 0 |
+| Commit 3154d56, with both | 591,166 | 0 |
+| Commit 13bbd1d, `--profile SLOT_MOVES` | 163,895 | 0 |
+| [Commit 7156af2](simulation-findings.md#two-liveness-defects-in-11-million-seeds) | 1,110,680 | 3, from two liveness defects, since fixed |
+| [Commit f178aa7](simulation-findings.md#two-wrong-answers-in-slot-moves) | 900,545 | 2 wrong answers after slot moves, since fixed |
+| Commit da9be6f9 and three later ones | 530,395 | 3: a [needless close](bugs/refused-attempt-is-repeated.md), and twice a [defect of the model](simulation-findings.md#a-member-that-never-joined-a-forced-history), since fixed |
+| Commit ea06da36, a third with slot moves | 303,000 | 0 |
