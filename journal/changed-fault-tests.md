@@ -14,7 +14,7 @@ The verdicts come from reading, unless a row names a run. New tests, and new cas
 | `DiskQuotaTest`, `SpaceShortageTest` | No exit is tolerated. A real flush at the quota replaces an expected failure with an injected exception. | Stricter |
 | `PointInTimeRestoreTest`\*, `SlotRecoveryTest`, `CommandCostTest`, `TimelineTest`, `ChangeOutputTest` | They expect a new result: a restored key, retained rows, a used token, a refused mark, a later cursor | As strict: each asserts the exact result. |
 | `UncommittedVersionsTest` | A later expiry, since a repeat now runs ahead of the clock | As strict: both cases failed in a run without the two limits on versions. |
-| `PipelineRefusalTest` | The expected failure for a connection that stays open became a passing test for redis-py | Narrower. Other clients are [still disconnected](bugs/redis-py-asyncio-doubles-when-slot-returns.md), which the tests now assert. |
+| `PipelineOrderTest` | The expected failure for a connection that stays open became a passing test for redis-py | Narrower. Other clients are [still disconnected](bugs/redis-py-asyncio-doubles-when-slot-returns.md), which the tests now assert. |
 | `SharedNameTest`, `ConsensusNetworkTest` | The address check completes before the fault. One case waits for a logged refusal instead of a timeout. | As strict for the old faults |
 | `KubernetesManifestsTest`, `VerifyFilesTest`, `ResourceLimitsTest`, `TopologyRepliesTest` | Former expected failures assert the chosen fix: an idle witness, a scrub each second, a refusal, a probe | Fit for those fixes, but looser in time: the refusal must come within 20 s instead of 2 s, and the scrub within the harness timeout instead of 3 s. |
 | `ServerProcessTest`, `LongWriteTest`, `MoveStarvationTest`, `MoveHostTest`, `FeedStarterTest`, `RestoreCompletenessTest`, both `ForcedRecoveryTest`s, `ReadmittedDuplicateTest`, `BlobGarbageTest`, `SlotMoveTest`, `SlotOwnerTest` | Expected failures now pass | The same or stronger assertions |
@@ -36,7 +36,7 @@ Another second reader read the edits from b3c26fd9 to e0523b76, and the replacem
 | `CorruptRecoverySourceTest` | It also damages the log, and does so after the start. It expects a refusal until `--lost-member` names the corrupt member. | As strict on the outcome. A corrupt store beside a whole log moved to `RecoverySourceTest` and `LastSurvivorTest`, so no cluster test has it with two survivors. |
 | `MoveStarvationTest`, `SlotSizesTest`, `BlobSlotSizesTest`, `RequestMutation` | Writes during the move, a new parameter whose 0 is the old case, a moved anchor and a new mutant | As strict or stricter: the same delays and bounds |
 | `SimulatedStorage`, `FakeCluster` | They follow the product: its verification for a recovery, and a replacement that only the leader logs | As strict. No checker changed. |
-| `ConsensusNetworkTest`, `PipelineRefusalTest`, `ReturnedGroupTest`, `RecoveringClients` | New cases and extracted helpers | As strict |
+| `ConsensusNetworkTest`, `PipelineOrderTest`, `ReturnedGroupTest`, `RecoveringClients` | New cases and extracted helpers | As strict |
 | `EarlierBuildTest.earlierBuildOpensTheVolumeOfALeaderThatCrashedWithAStalledLog` | It replaces a [reproduction](bugs/downgrade-after-leader-crash.md) that waits for the flush which the fix prevents | As strict on the corrupt volume. It waits 2 s instead of for the flush, and checks the presence of each value instead of its length. It failed in a run with ad7e6fde as the new build. |
 
 ## Reproductions that reject a correct fix
@@ -49,7 +49,7 @@ These stop during their setup on e0523b76. That second reader ran an adapted cop
 | A [refused claim](bugs/refused-lost-group-stays.md), and a [claim with older rows](bugs/claim-prefers-older-copy.md) | The same, for [other groups' members](bugs/force-recover-misses-successor.md) | `SlotOwnerTest` | As strict on the cause and the answers, but in one process |
 | A recovery beside an [unknown group](bugs/recovery-skips-unknown-group.md), also [after growth from one group](bugs/grown-cluster-skips-confirmation.md) | The same | `SlotOwnerTest`, `RecoveryOperationsTest`, `SlotActionsTest` | As strict for the command and for the leader. `SlotActionsTest` was added for the step between them. |
 | The [feed at a deposed leader](bugs/feed-current-at-deposed-leader.md) | A redirected connection [closes](bugs/pipeline-hole.md). The copy declares `independent-writes`. | `DeposedLeaderFeedTest` | Stricter in each round, since it requires an error, with 3 rounds instead of 8 |
-| A [write to a slot that stays](bugs/wrong-moved-for-staying-slot.md) | The same close, after the right replies. The copy reconnects, and failed on ad7e6fde. | `SlotMoveTest`, `PipelineRefusalTest` | Stricter: the write must be executed |
+| A [write to a slot that stays](bugs/wrong-moved-for-staying-slot.md) | The same close, after the right replies. The copy reconnects, and failed on ad7e6fde. | `SlotMoveTest`, `PipelineOrderTest` | Stricter: the write must be executed |
 | A [downgrade after a crash](bugs/downgrade-after-leader-crash.md) | It waits for a flush that the fix prevents. The copy tolerates the timeout. | `EarlierBuildTest` | See above |
 
 These tests were then made stricter. The rows are their author's.
@@ -58,7 +58,7 @@ These tests were then made stricter. The rows are their author's.
 | --- | --- | --- |
 | `ResourceLimitsTest` | The default stall timeout replaces 20 s. A new case requires the refusal within 2 s of the server's timers, and failed with a threefold delay. | The first test had a stall timeout of a minute. |
 | `VolumeScrubberTest`, `DamagedStoreTest` | A pass must follow another within 3 s, and one pass must find an inverted byte. | `VerifyFilesTest` keeps its timeout: the scrubber pauses in proportion to its reads, and took 1.2 to 3.7 s on a saturated machine. |
-| `PipelineRefusalTest`, `StockClientsTest` | The expected failures for a connection that stays open and for Lettuce's `KEYS` are back. | |
+| `PipelineOrderTest`, `StockClientsTest` | The expected failures for a connection that stays open and for Lettuce's `KEYS` are back. | |
 | `CorruptRecoverySourceTest` | A corrupt store beside a whole log is back, and must lose no write. | |
 | `AbandonedForceRecoverTest` | As in the reproductions, the intact volumes serve within 40 s with the default `witness_delay`, and run for 10 s beside the abandoned one. | |
 | `DeposedLeaderFeedTest`, `EarlierBuildTest` | As in the reproductions: 8 rounds, and 10 s for a flush of random values, which are then compared | |
@@ -73,7 +73,7 @@ A further second reader read those rows, and the other edits from e0523b76 to d4
 | --- | --- | --- |
 | The table above | | Each edit matches its row, and is as strict as e0523b76 or stricter. The runs that it cites were not repeated. `ConnectionHistory` counts a pause at any earlier time of the process. |
 | `REMOVE_VOTERS_LOCALLY`, `CUT_OFF_WITNESS_WITH_ZOMBIE` | They drop only appends with a membership, so that the [empty entry](bugs/admission-depends-on-hung-disk.md) before it arrives | As strict. The same members miss the membership, and in a run both mutants still gave wrong answers. |
-| `PipelineRefusalTest`: three tests of ioredis | They expect [`ASK` on the same connection](bugs/ioredis-reorders-when-connection-ends.md) instead of `MOVED`. A write to another slot is now executed. | As strict on order: that write was stopped only because the library dropped replies at its reconnection. Stricter on the close after 2 s. The case with a pause of 300 ms was lost, and is back. |
+| `PipelineOrderTest`: three tests of ioredis | They expect [`ASK` on the same connection](bugs/ioredis-reorders-when-connection-ends.md) instead of `MOVED`. A write to another slot is now executed. | As strict on order: that write was stopped only because the library dropped replies at its reconnection. Stricter on the close after 2 s. The case with a pause of 300 ms was lost, and is back. |
 | `RecoverySourceTest.doesNotRestoreTheLogOverAnEqualOrLaterOne` | It replaces a test that forbade the restore over a prefix of the set-aside log, which was [the bug](bugs/interrupted-rebuild-blocks-restore.md) | As strict. It covers an equal log, a longer one and a later term, and compares entries and generations. The former case must now restore every entry. |
 | `LastSurvivorTest` | An expected failure became a passing test, which first waits until the group is eligible | Stricter |
 | `SlotMoveFaultsTest`, `PointInTimeRestoreTest`, `RoutingTest`, `ClientTlsTest`, `CacheBypassingNameServiceTest`, `ConsensusNetworkTest`, `ThreadedReplicaStorageTest`, `RecoverySourceTest`, the tests of `admin`, `BackgroundLoad` | New cases and extracted methods | As strict: the same workloads and assertions |
@@ -89,7 +89,7 @@ Another second reader read the edits from d40fc5bf to 368f86bf, and restored the
 | `ImageTest` | It deleted the end mark, to reach its former check | Was narrower, since a real staged log has the mark. It now runs both cases. |
 | `LogTest`: two tests of a torn batch | They restore the former [end mark](bugs/lost-log-segment-is-undetected.md) | As strict: that is what a crash leaves. At the same offsets, damage after the append has returned must now be reported. |
 | `admin`'s `ForcedRecoveryTest` | An expected failure passes, with the volume's owner in a field instead of a text. Two cases run the whole command. | Stricter for the command. No test checks that a real witness reports that field for another witness's volume. |
-| `DamagedVolumeTest`, `PipelineRefusalTest`, `RecoverySourceTest`, `CallCompletionTest`, `MovedSlotsRestoreTest` | Expected failures now pass | The same inputs and assertions, and further cases |
+| `DamagedVolumeTest`, `PipelineOrderTest`, `RecoverySourceTest`, `CallCompletionTest`, `MovedSlotsRestoreTest` | Expected failures now pass | The same inputs and assertions, and further cases |
 | `AbandonedForceRecoverTest` | It also names stopped witnesses, as the command [now requires](bugs/force-recover-ignores-corrupt-donor.md) | As strict |
 | `AddressBookTest` | It also expects a name of the [initial layout](bugs/returned-initial-name-is-not-awaited.md), whose omission was the bug | As strict: the result is exact. |
 | `Mutation`, `GroupLinks`, `SteppedCluster`, `FakeServer`, `FakeCluster`, `FakeProcess`, `ManualNetwork`, `DataMemberTest`, `SupervisorTest`, `GroupAnalysisTest`, `RecoveryOperationsTest` | They follow the product's new parameters, fields and hints | As strict |
@@ -101,7 +101,7 @@ A second reader who wrote none of the change read the edits from d40fc5bf to fe8
 | --- | --- | --- |
 | `ForcedRecoveryTest` of `admin` | An extracted method and a new expected failure | As strict: the same status and assertion |
 | `SlotOperationsTest` | New cases, and `null` for a report's new field | As strict |
-| `StoredClaimsTest`, `PipelineRefusalTest` | New cases and an extracted constant | As strict |
+| `StoredClaimsTest`, `PipelineOrderTest` | New cases and an extracted constant | As strict |
 
 ## What the simulator still accepts beyond ad7e6fde
 

@@ -32,5 +32,5 @@ The streams of the failed attempt kept their order, as did the batches in slot m
 
 **Cost.** The requests behind a held one wait too, also for other slots. If a resend never comes, they wait up to 500 ms each, and once up to 3 s. A pipeline with a transaction that arrives in several reads can wait 500 ms.
 
-**Test.** `PipelineRefusalTest.selfRedirectionOfIoredisEndsUnderContinuousRequests`, and the six tests after it.
+**Test.** `PipelineOrderTest.selfRedirectionOfIoredisEndsUnderContinuousRequests`, and the six tests after it.
 `StockClientsTest.ioredisHasNoUnhandledRejectionIfItsConnectionBreaksAfterAsk`, which is expected to fail, shows the remaining rejection with the `ASK` of a follower.

@@ -13,4 +13,4 @@ and over TLS, Node.js can then drop the replies that follow. The library resent 
 
 **Replaced.** The library now [keeps its connection](ioredis-reorders-when-connection-ends.md), and loses no reply.
 
-**Test.** `PipelineRefusalTest.ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns`. The reproduction had no doubled increment in 4 runs of 12 moves.
+**Test.** `PipelineOrderTest.ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns`. The reproduction had no doubled increment in 4 runs of 12 moves.

@@ -21,5 +21,5 @@ If a slot arrives between two writes of one pipeline, the first is on its way th
 
 **Replaced.** Two more cases remained, so the library now [gets `ASK`, and keeps its connection](ioredis-reorders-when-connection-ends.md).
 
-**Test.** `PipelineRefusalTest.ioredisIsRedirectedToTheSameReplicaUntilItIgnoresThat` and `ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns`.
+**Test.** `PipelineOrderTest.ioredisIsRedirectedToTheSameReplicaUntilItIgnoresThat` and `ioredisKeepsItsConnectionWhenItsRedirectedSlotReturns`.
 The reproductions had no wrong pipeline in 2 runs of 12 transfers, and in 6 runs of 12 moves.

@@ -24,6 +24,6 @@ That hit 4 to 10 batches in 14 moves, and 7 on ad7e6fde. The server sees only th
 ioredis does not handle the failure of its `ASKING`. If the connection breaks in that time, Node.js reports an unhandled rejection, which by default ends the process.
 On a busy slot, that time was seconds, until [a later fix](ioredis-ask-chain-ends-process.md).
 
-**Test.** The tests of `PipelineRefusalTest` with ioredis in their names. The reproductions had no wrong batch. Nor had `pipeline()` of up to 1,000 commands, `multi()` or concurrent calls,
+**Test.** The tests of `PipelineOrderTest` with ioredis in their names. The reproductions had no wrong batch. Nor had `pipeline()` of up to 1,000 commands, `multi()` or concurrent calls,
 in moves and leader transfers, with and without TLS.
 `StockClientsTest.ioredisKeepsTheOrderOfUnawaitedCallsInASlotMove`, expected to fail, shows what remains.

@@ -28,5 +28,5 @@ at that time and a load average above 100, through 12 leader transfers, 6 moves 
 
 Pipelines of these libraries and latency were not measured. Jedis's pipelines do not retry after a closed connection.
 
-**Test.** `PipelineRefusalTest`, and the mutants `WRITE_PASSES_AN_UNREAD_REFUSAL`, `EVERY_REFUSAL_CLOSES_THE_CONNECTION` and `EVERY_WRITE_CLOSES_THE_CONNECTION`. `ReconnectionTest.resentWriteDoesNotPassARefusedOne`, expected to fail, shows what remains.
-`PipelineRefusalTest.connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns`, expected to fail, shows the cost.
+**Test.** `PipelineOrderTest`, and the mutants `WRITE_PASSES_AN_UNREAD_REFUSAL`, `EVERY_REFUSAL_CLOSES_THE_CONNECTION` and `EVERY_WRITE_CLOSES_THE_CONNECTION`. `ReconnectionTest.resentWriteDoesNotPassARefusedOne`, expected to fail, shows what remains.
+`PipelineOrderTest.connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns`, expected to fail, shows the cost.

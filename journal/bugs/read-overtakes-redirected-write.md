@@ -22,4 +22,4 @@ Reads behind `NOTAPPLIED` and `UNKNOWNOUTCOME` go on: no library resends those w
 It now does so only until the server answers something that the client sent after that refusal.
 That rule alone failed in 1 of 3,000 seeds: a full queue makes the server send the error before the pause. So an operation with others in flight behind it keeps its excuse for two intervals of 1 s.
 
-**Tests.** `PipelineRefusalTest`, from `redirectsAReadBehindAWriteToAReturnedSlot` to `redisPyGetsRedirectionsForAWholePipelineAfterTheLeadershipReturns`, and the mutant `READ_PASSES_A_REDIRECTED_WRITE`.
+**Tests.** `PipelineOrderTest`, from `redirectsAReadBehindAWriteToAReturnedSlot` to `redisPyGetsRedirectionsForAWholePipelineAfterTheLeadershipReturns`, and the mutant `READ_PASSES_A_REDIRECTED_WRITE`.

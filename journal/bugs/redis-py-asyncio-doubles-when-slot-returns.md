@@ -18,8 +18,8 @@ answered input of at most 1 KiB, or a single request. The next input then proves
 - A connection on which two long pipelines in a row are refused in this way is still closed. So is one that does not send its library's name.
 - A pipeline that stalls exactly behind its first request, or within 1 KiB of a point where all was answered, passes for two calls. It then gets a hole if the stall lasts 100 ms and the cause of the refusal ends.
   By its source, redis-py splits a pipeline there only beside a command of over 6,000 bytes, mostly with hiredis. A proxy can split it anywhere.
-  `PipelineRefusalTest.pipelineOfRedisPyGetsNoHoleAfterAStallBehindItsFirstRequest`, expected to fail, shows it. The server receives the same bytes as in two calls, so refusing them would bring back the closes and the doubled writes.
+  `PipelineOrderTest.pipelineOfRedisPyGetsNoHoleAfterAStallBehindItsFirstRequest`, expected to fail, shows it. The server receives the same bytes as in two calls, so refusing them would bring back the closes and the doubled writes.
 
 **Cost.** None was measured.
 
-**Tests.** The three cases with redis-py of `PipelineRefusalTest`. The reproduction had no doubled write in 3,633 calls of one run. No test of the project runs the asyncio client.
+**Tests.** The three cases with redis-py of `PipelineOrderTest`. The reproduction had no doubled write in 3,633 calls of one run. No test of the project runs the asyncio client.

@@ -11,4 +11,4 @@ The close after 500 ms without a pause behind a refusal was the same mistake.
 
 **Cost.** A stop takes as long as such a pipeline, up to 60 s.
 
-**Tests.** `RoutingTest.drainAnswersTheRestOfAPipelineThatRedisPyIsSending` and `PipelineRefusalTest.longPipelineOfRedisPyIsAnsweredToItsEndBehindARefusal`. The reproduction had no doubled write in 3 pipelines.
+**Tests.** `RoutingTest.drainAnswersTheRestOfAPipelineThatRedisPyIsSending` and `PipelineOrderTest.longPipelineOfRedisPyIsAnsweredToItsEndBehindARefusal`. The reproduction had no doubled write in 3 pipelines.

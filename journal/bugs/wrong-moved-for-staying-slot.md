@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** `SlotMoveTest.writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource` and `PipelineRefusalTest.writeToASlotThatStaysIsExecutedBehindOneToAReturnedSlot`.
+**Tests.** `SlotMoveTest.writeToASlotThatStaysAtTheTargetIsNotRedirectedToTheSource` and `PipelineOrderTest.writeToASlotThatStaysIsExecutedBehindOneToAReturnedSlot`.
 `MoveTargetRoutingTest` runs the case on real processes.

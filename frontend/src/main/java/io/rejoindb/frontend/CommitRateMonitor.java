@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.frontend.state.LocalReplica;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

@@ -11,6 +11,17 @@ import io.rejoindb.connection.session.ConnectionState;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.Transaction;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.frontend.command.CommandInterpreter;
+import io.rejoindb.frontend.diagnostics.ExchangeRecorder;
+import io.rejoindb.frontend.library.ClientProfile;
+import io.rejoindb.frontend.library.NodeRedisRedirects;
+import io.rejoindb.frontend.pipeline.PipelineOrder;
+import io.rejoindb.frontend.pipeline.RecordExchange;
+import io.rejoindb.frontend.routing.ForwardingClient;
+import io.rejoindb.frontend.routing.StandbyLocator;
+import io.rejoindb.frontend.routing.TopologyLocator;
+import io.rejoindb.frontend.state.ClientState;
+import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.routing.ForwardingStream;
 import io.rejoindb.records.routing.RequestRouter;
@@ -24,8 +35,8 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private final Connection connection;
   private final ClientState client;
   private final CommandInterpreter interpreter;
-  private final PipelineRefusal pipelineRefusal;
-  private final ResendBarrier resendBarrier;
+  private final PipelineOrder pipelineOrder;
+
   private final ForwardingClient forwarding;
 
   private RequestRouter<RecordExchange> router;
@@ -34,17 +45,17 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   ReplicaBackend(FrontendContext context, Connection connection) {
     this.context = context;
     this.connection = connection;
-    client = new ClientState(connection.getSession(), context);
-    resendBarrier = new ResendBarrier(connection, client);
-    interpreter = new CommandInterpreter(client, () -> !isIdle(), resendBarrier);
-    pipelineRefusal = new PipelineRefusal(connection, client);
+    client = new ClientState(connection, context);
+    interpreter = new CommandInterpreter(client, () -> !isIdle());
+    pipelineOrder = client.getPipelineOrder();
+
     forwarding = new ForwardingClient(client, connection::abort);
     joinLoop();
   }
 
   @Override
   public Transaction<?> getTransaction() {
-    return client.transaction;
+    return client.getTransaction();
   }
 
   @Override
@@ -54,7 +65,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public Exchange interpretCommand(byte[][] arguments) {
-    boolean isInTransaction = client.transaction.isOpen() || client.watches.isRequested();
+    boolean isInTransaction = client.getTransaction().isOpen() || client.getWatches().isRequested();
     Exchange exchange = interpreter.interpretCommand(arguments);
     if (exchange instanceof RecordExchange request) {
       request.setInTransaction(isInTransaction);
@@ -64,30 +75,27 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public void startExchange(Exchange exchange) {
-    client.selfRedirects.recordExchange(exchange);
+
     if (exchange instanceof RecordExchange request) {
       startRequest(request);
     } else if (exchange.isRefusal()) {
-      exchange.setSequenceNumber(client.sequence.addRefusal(requireNonNull(exchange.findReply())));
+      exchange.setSequenceNumber(
+          client.getSequence().addRefusal(requireNonNull(exchange.findReply())));
     }
   }
 
   @Override
   public void routeHeldRequests() {
     router.routeHeldRequests();
-    client.hasForwardedRequest |= router.hasForwardedRequests();
-  }
-
-  @Override
-  public boolean tryReleaseExchanges(boolean canDecodeInput) {
-    return resendBarrier.tryReleaseExchanges(router, canDecodeInput);
+    if (router.hasForwardedRequests()) {
+      client.markRequestForwarded();
+    }
   }
 
   @Override
   public void flush() {
-    Exchange unansweredRequest = pipelineRefusal.findUnansweredRequest();
-    if (unansweredRequest != null && connection.getReplies().isNext(unansweredRequest)) {
-      closeRouter();
+    if (pipelineOrder.isCloseDue()) {
+      router.close();
       connection.getReplies().discardReplies();
     }
     router.flush();
@@ -115,33 +123,28 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public void cancelRequests() {
-    closeRouter();
+    router.close();
     // A request of a closed connection may still be in flight behind a refusal.
-    if (client.session.getState() != ConnectionState.CLOSED) {
-      client.sequence.endRefusal();
+    if (client.getSession().getState() != ConnectionState.CLOSED) {
+      client.getSequence().endRefusal();
     }
   }
 
   @Override
   public void recordInput(int byteCount) {
-    pipelineRefusal.recordInput(byteCount, connection.getReplies().isIdle());
+    pipelineOrder.recordInput(byteCount);
   }
 
   @Override
   public @Nullable Reply finishReply(Exchange head, Reply reply) {
-    if (pipelineRefusal.withholdReply(head)) {
-      return null;
-    }
-    return head instanceof RecordExchange request
-        ? client.selfRedirects.finishReply(request, reply)
-        : reply;
+    return pipelineOrder.finishReply(head, reply);
   }
 
   @Override
   public void recordReply(Exchange exchange, Reply reply, long latencyNanos) {
     if (exchange instanceof RecordExchange request && request.isMeasured()) {
       recorder.recordRequest(
-          client.session,
+          client.getSession(),
           request.getRequest(),
           latencyNanos,
           exchange.getArrivalNanos() + latencyNanos);
@@ -154,22 +157,22 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
         && connection.getInput().isBetweenRequests()) {
       router.endRefusal();
     }
-    pipelineRefusal.scheduleCheck();
+    pipelineOrder.scheduleCheck();
   }
 
   @Override
   public boolean mayBeReceivingCall() {
-    return pipelineRefusal.mayContinueCall(connection.getInput().isBetweenRequests());
+    return pipelineOrder.mayBeReceivingCall();
   }
 
   @Override
   public boolean mayMove() {
-    return !pipelineRefusal.isActive() && !resendBarrier.isActive() && !router.isRefusing();
+    return !pipelineOrder.isWithholding() && !router.isRefusing();
   }
 
   @Override
   public void leaveLoop() {
-    pipelineRefusal.cancelCheck();
+    pipelineOrder.cancelCheck();
     router.close();
   }
 
@@ -186,8 +189,8 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
                 client,
                 loop.getEventLoop(),
                 () -> connection.execute(this::resumeHeldRequests)),
-            client.sequence,
-            client.sessionCheck,
+            client.getSequence(),
+            client.getSessionCheck(),
             this);
   }
 
@@ -210,7 +213,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
         replies.findNextExchange() instanceof RecordExchange next
             && next.isWrite()
             && !next.getRequest().isDone();
-    return !(replies.isReplyStarted() || awaitsWrite) || resendBarrier.blocksWriter(replies);
+    return !replies.isReplyStarted() && !awaitsWrite;
   }
 
   @Override
@@ -222,45 +225,43 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
-    return GroupRedirects.redirectFromLeader(client, slot, owner);
+    return client.getGroupRedirects().redirectFromLeader(slot, owner);
   }
 
   @Override
   public @Nullable Reply findWriteRefusal(RecordExchange exchange, int slot) {
-    return pipelineRefusal.findWriteRefusal(exchange, slot);
+    return pipelineOrder.findWriteRefusal(exchange, slot);
   }
 
   @Override
   public @Nullable Reply findReadRefusal(RecordExchange exchange, int slot) {
-    return pipelineRefusal.findReadRefusal(exchange, slot);
-  }
-
-  @Override
-  public @Nullable Reply startSelfRedirection(RecordExchange exchange) {
-    return client.selfRedirects.startRedirection(exchange);
-  }
-
-  @Override
-  public @Nullable Reply continueSelfRedirection(RecordExchange exchange) {
-    return client.selfRedirects.continueRedirection(exchange);
+    return pipelineOrder.findReadRefusal(exchange, slot);
   }
 
   @Override
   public Reply adaptReadRedirection(Request read, Reply redirection) {
     // The slot map of node-redis routes no read to a follower, so it needs MOVED to reload it.
     Reply adapted =
-        NodeRedisRedirects.isNodeRedis(client)
+        client.getProfile() == ClientProfile.NODE_REDIS
             ? redirection
-            : client.readRedirects.adaptRedirection(
-                (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
-    return client.watches.replaceWatchedRedirection(
-        read.getSlot(), NodeRedisRedirects.adaptRedirection(client, read, adapted));
+            : client
+                .getReadRedirects()
+                .adaptRedirection(
+                    (Reply.SimpleError) redirection, read.getSlot() != Request.NO_SLOT);
+    return client
+        .getWatches()
+        .replaceWatchedRedirection(
+            read.getSlot(),
+            NodeRedisRedirects.adaptRedirection(client.getProfile(), read, adapted));
   }
 
   @Override
   public Reply adaptWriteRedirection(Request write, Reply redirection) {
-    return client.watches.replaceWatchedRedirection(
-        write.getSlot(), NodeRedisRedirects.adaptRedirection(client, write, redirection));
+    return client
+        .getWatches()
+        .replaceWatchedRedirection(
+            write.getSlot(),
+            NodeRedisRedirects.adaptRedirection(client.getProfile(), write, redirection));
   }
 
   @Override
@@ -270,23 +271,16 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
-    exchange.appendToSequence(client.sequence);
+    exchange.appendToSequence(client.getSequence());
     if (context.mirror().offerRequest(exchange.getRequest(), exchange.getArrivalNanos())) {
       connection.getLoop().getMetrics().addCount(ConnectionCounter.REQUESTS_MIRRORED, 1);
     }
-    if (!resendBarrier.tryHoldExchange(exchange)) {
-      router.addExchange(exchange);
-    }
+    router.addExchange(exchange);
   }
 
   private void resumeHeldRequests() {
     if (hasHeldRequests()) {
       connection.advance();
     }
-  }
-
-  private void closeRouter() {
-    resendBarrier.refuseExchanges();
-    router.close();
   }
 }

@@ -1,9 +1,8 @@
 /**
- * Client connections: RESP over TCP, with the Cluster protocol.
+ * The client port of a replica, with the Cluster protocol.
  *
- * <p>{@code ClientConnection} moves each request through three stages on its event loop. {@code
- * CommandInterpreter} answers connection commands and turns data commands into requests. {@code
- * RequestRouter} executes, holds or redirects those. {@code ReplyWriter} sends the replies in
- * order.
+ * <p>{@code ReplicaBackend} is the back end of each connection. Its {@code CommandInterpreter}
+ * answers local commands and turns data commands into requests. {@code RequestRouter} executes,
+ * holds or redirects those, and {@code PipelineOrder} keeps them from passing a refused one.
  */
 package io.rejoindb.frontend;

@@ -103,7 +103,7 @@ class DiagnosticCommandsTest extends FrontendTestBase {
                 .frontend
                 .getContext()
                 .diagnostics()
-                .slotStatistics
+                .getSlotStatistics()
                 .getTraffic(7365)
                 .requestCount())
         .isBetween(5_000L, 9_500L);

@@ -14,6 +14,7 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
+import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;

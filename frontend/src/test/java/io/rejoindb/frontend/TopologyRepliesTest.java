@@ -2,7 +2,6 @@ package io.rejoindb.frontend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotOwnership;
@@ -13,18 +12,12 @@ import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.topology.FormerLeaders;
-import io.rejoindb.topology.GossipHost;
-import io.rejoindb.topology.GossipLink;
-import io.rejoindb.topology.GossipMessage;
 import io.rejoindb.topology.GroupView;
 import io.rejoindb.topology.Topology;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,9 +93,8 @@ class TopologyRepliesTest {
         .allMatch(id -> id.matches("[0-9a-f]{40}"));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void listsAFormerLeaderOnlyIfItStillRuns(boolean isRunning) {
+  @Test
+  void listsAFormerLeaderAsAReplica() {
     Topology topology = createTopology("orders", 2);
     GroupId group = new GroupId(1);
     var former = new MemberAddress(new MemberName("orders-1-0"), new Address("former", 7000));
@@ -110,46 +102,9 @@ class TopologyRepliesTest {
     List<MemberAddress> members = List.of(former, current);
     topology.mergeView(new GroupView(group, 1, 1, new Term(1), former, members));
     topology.mergeView(new GroupView(group, 2, 2, new Term(2), current, members));
-    FormerLeaders formerLeaders = topology.getFormerLeaders();
-    new TopologyReplies(topology).getNodes();
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() ->
-            formerLeaders.findTimeSinceLeading(former.name()).orElseThrow().toMillis() > 2_100);
-
-    formerLeaders.probeLeaders(new ProbedHost(isRunning), topology::findAddress);
 
     String nodes = getText(new TopologyReplies(topology).getNodes());
-    assertThat(nodes).contains("current:7000");
-    assertThat(nodes.contains("former:7000")).isEqualTo(isRunning);
-  }
-
-  /** Is its own link. */
-  private record ProbedHost(boolean isRunning) implements GossipHost, GossipLink {
-    @Override
-    public void connect(MemberName name, Address address, Consumer<GossipLink> onFinished) {
-      onFinished.accept(isRunning ? this : null);
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable task) {}
-
-    @Override
-    public void setReceiver(BiConsumer<GossipLink, GossipMessage> receiver) {}
-
-    @Override
-    public void addCloseListener(Runnable listener) {}
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void send(GossipMessage message) {}
-
-    @Override
-    public void close() {}
+    assertThat(nodes).contains("current:7000@7001 master", "former:7000@7001 slave");
   }
 
   private static Topology createTopology(String clusterName, int groupCount) {

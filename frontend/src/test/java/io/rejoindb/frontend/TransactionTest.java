@@ -127,8 +127,6 @@ class TransactionTest extends FrontendTestBase {
     assertThat(client.call("WATCH b")).startsWith("-MOVED");
     server.setLeader("orders-0-0");
     server.replica.startServing();
-    // This write ends the redirected pipeline, whether or not it is executed.
-    client.call("SET b 0");
 
     assertThat(client.callAll("MULTI", "SET b 1", "EXEC")).endsWith("[OK]");
   }

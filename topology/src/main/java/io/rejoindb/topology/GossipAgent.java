@@ -221,12 +221,7 @@ public final class GossipAgent implements OutsideWatermarks {
       fallbackLinks.openLinks();
     }
     updateNeighbors();
-    topology
-        .getFormerLeaders()
-        .probeLeaders(
-            host,
-            name ->
-                topology.findAddress(name).filter(_ -> !name.equals(topology.getSelf().name())));
+
     memberNameStore.saveChanges();
     saveStoredClaimsIfIdle();
     topology.getGossipContact().recordTick(host.getNanos());

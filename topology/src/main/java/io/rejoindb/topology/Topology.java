@@ -38,7 +38,6 @@ public final class Topology {
   private final GroupId ownGroup;
   private final MemberDirectory configuredAddresses;
 
-  private final FormerLeaders formerLeaders = new FormerLeaders();
   private final GossipContact gossipContact = new GossipContact();
   private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
   private final Map<GroupId, StoredClaims> storedClaimsByGroup = new ConcurrentSkipListMap<>();
@@ -302,10 +301,6 @@ public final class Topology {
     return hint != null ? hint.term() : view != null ? view.term() : Term.ZERO;
   }
 
-  public FormerLeaders getFormerLeaders() {
-    return formerLeaders;
-  }
-
   /** Returns the address that the leader of its group has published for {@code name}. */
   public Optional<Address> findAddress(MemberName name) {
     return layout
@@ -389,9 +384,7 @@ public final class Topology {
     if (current != null && !view.isNewerThan(current)) {
       return false;
     }
-    if (current != null && !current.leader().name().equals(view.leader().name())) {
-      formerLeaders.recordReplacement(current.leader().name());
-    }
+
     if (view.group().value() >= views.length()) {
       var grown = new AtomicReferenceArray<@Nullable GroupView>(view.group().value() + 1);
       getViews().forEach(known -> grown.set(known.group().value(), known));

@@ -14,6 +14,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ class ClientRoutingTest {
         clusters.closeLater(
             RecoveringClients.createLettuceClient(
                 LAYOUT.getAllProcesses().stream().map(cluster.getAddresses()::getAddress).toList(),
-                LocalCluster.TIMEOUT));
+                Duration.ofSeconds(10)));
     var commands = client.connect().sync();
     KEY_OF_EACH_GROUP.forEach(commands::incr);
     assertThat(commands.keys("*")).hasSameElementsAs(KEY_OF_EACH_GROUP);

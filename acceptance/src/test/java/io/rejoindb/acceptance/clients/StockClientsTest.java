@@ -2,6 +2,8 @@ package io.rejoindb.acceptance.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.lettuce.core.RedisException;
 import io.lettuce.core.api.sync.RedisCommands;
@@ -154,18 +156,17 @@ class StockClientsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the library reroutes a waiting KEYS by the slot of its pattern, which group 0 owns",
-      withExceptions = {AssertionError.class, RedisException.class})
   @SuppressWarnings("deprecation") // Before Lettuce 7, this was the only form of KEYS.
-  void lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup() throws Exception {
-    assertThat(killLeaderOfConnection(_ -> 1).keysLegacy("*"))
-        .containsExactly(KEY_OF_EACH_GROUP.getLast());
+  void lettuceSendsALegacyKeysCommandForAKilledLeaderToNoOtherGroup() throws Exception {
+    var commands = killLeaderOfConnection(_ -> 1);
+
+    // If it were rerouted, it would go to group 0, which owns the slot of its pattern.
+    assertThatThrownBy(() -> commands.keysLegacy("*")).isInstanceOf(RedisException.class);
   }
 
   @Test
   @ExpectedToFail(
-      value = "the library reroutes a waiting KEYS to its default connection, which refuses it",
+      value = "the library keeps a waiting KEYS for the killed leader until its timeout",
       withExceptions = RedisException.class)
   void lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup() throws Exception {
     AtomicInteger groupIndex = new AtomicInteger();
@@ -337,17 +338,24 @@ class StockClientsTest {
     verifyRollingRestart(cluster, CounterClient.connectLettuce(getAddresses(cluster)));
   }
 
-  /** Lettuce queues the command for its closed connection, for as long as that node is listed. */
+  /** A command that Lettuce has queued for its closed connection waits for its timeout. */
   @Test
   void lettuceLeavesALeaderThatDoesNotReturn() throws Exception {
     LocalCluster cluster = startCluster();
-    CounterClient client = clusters.closeLater(CounterClient.connectLettuce(getAddresses(cluster)));
+    var client =
+        clusters.closeLater(
+            RecoveringClients.createLettuceClient(getAddresses(cluster), Duration.ofSeconds(1)));
+    var commands = client.connect().sync();
     String key = KEY_OF_EACH_GROUP.getFirst();
-    assertThat(client.increment().incrementCounter(key)).isOne();
+    assertThat(commands.incr(key)).isOne();
 
     cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().getFirst())).kill();
 
-    assertThat(client.increment().incrementCounter(key)).isEqualTo(2);
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(RedisException.class)
+        .until(() -> commands.get(key).equals("1"));
+    assertThat(commands.incr(key)).isEqualTo(2);
   }
 
   @Test

@@ -68,6 +68,7 @@ final class ClientCommands {
         return Reply.error("ERR Unrecognized option '" + attribute + "'");
       }
     }
+    client.onLibraryChanged();
     return Reply.OK;
   }
 

@@ -28,4 +28,7 @@ public interface CommandContext {
    * Takes the lower-case arguments of {@code CLIENT CAPA}. As in Valkey, unknown ones are ignored.
    */
   default void addCapabilities(List<String> capabilities) {}
+
+  /** Runs when {@code CLIENT SETINFO} has set the name or version of the library. */
+  default void onLibraryChanged() {}
 }

@@ -59,14 +59,6 @@ final class PipelineRedirections {
     }
   }
 
-  /** Makes {@link #coversSlot} false for {@code slot}. Other slots that were added singly stay. */
-  void removeSlot(int slot) {
-    coversAllSlots = false;
-    if (slot != Request.NO_SLOT) {
-      slots.clear(slot);
-    }
-  }
-
   PipelineRedirections startNextPipeline() {
     next = new PipelineRedirections();
     return next;

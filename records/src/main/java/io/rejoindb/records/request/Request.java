@@ -414,11 +414,6 @@ public final class Request {
     return body.watchSet() != null;
   }
 
-  /** Returns the slot within which the request keeps its order, or {@link #NO_SLOT} for all. */
-  public int getOrderingSlot() {
-    return isWrite ? keySlot : getReadSlot();
-  }
-
   public int getKeySlot() {
     return keySlot;
   }

@@ -165,13 +165,6 @@ public final class RequestSequence {
     }
   }
 
-  /** Forgets what {@link #findUnreadRefusal} finds for {@code slot}. The caller enforces it. */
-  public void clearUnreadRefusal(int slot) {
-    hasEndedRefusal = false;
-    redirections.removeSlot(slot);
-    allRedirections.removeSlot(slot);
-  }
-
   /** Returns whether {@link #findUnreadRefusal} has an error for every slot. */
   public boolean refusesAllWrites() {
     return findUnreadRefusal(Request.NO_SLOT) != null;
@@ -180,11 +173,6 @@ public final class RequestSequence {
   /** Returns whether {@link #findUnreadRedirection} has an error for every slot. */
   public boolean redirectsAllReads() {
     return !hasIndependentWrites && allRedirections.coversAllSlots();
-  }
-
-  /** Returns the latest redirection as a reply for {@code slot}, or null if there was none. */
-  public @Nullable Reply findLastRedirection(int slot) {
-    return allRedirections.findReply(slot);
   }
 
   public IntFunction<Reply> getLastRedirection() {

@@ -73,19 +73,6 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return null;
     }
 
-    /**
-     * Returns the reply with which the client resends {@code exchange} on this connection, or null.
-     * It is called for a request that would pass an unread refusal.
-     */
-    default @Nullable Reply startSelfRedirection(E exchange) {
-      return null;
-    }
-
-    /** Returns the reply for a request that would pass one that is yet to be resent, or null. */
-    default @Nullable Reply continueSelfRedirection(E exchange) {
-      return null;
-    }
-
     /** Returns the answer to a read that {@code redirection} sends to another process. */
     default Reply adaptReadRedirection(Request read, Reply redirection) {
       return redirection;
@@ -148,7 +135,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   /** Adds {@code exchange}, whose request is the latest of the connection's sequence. */
   public void addExchange(E exchange) {
-    if (exchange.getRequest().refuseIfBehindRefusal() || tryContinueSelfRedirection(exchange)) {
+    if (exchange.getRequest().refuseIfBehindRefusal()) {
       return;
     }
     if (held.isEmpty() && canSubmit() && isExecutable(exchange)) {
@@ -384,9 +371,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private void submit(E exchange) {
-    if (isBehindUnreadRefusal(exchange.getRequest()) && tryRedirectToSelf(exchange)) {
-      return;
-    }
+
     if (exchange.getRequest().isWrite()
         ? refuseIfBehindUnreadRefusal(exchange)
         : refuseReadIfBehindRedirection(exchange)) {
@@ -397,25 +382,6 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     }
     submitted.add(exchange);
     pipeline.submit(exchange.getRequest());
-  }
-
-  private boolean tryRedirectToSelf(E exchange) {
-    Reply redirection = connection.startSelfRedirection(exchange);
-    if (redirection == null) {
-      return false;
-    }
-    exchange.setReply(redirection);
-    // A request that stayed held would be executed before the resent one.
-    held.removeIf(later -> !later.equals(exchange) && tryContinueSelfRedirection(later));
-    return true;
-  }
-
-  private boolean tryContinueSelfRedirection(E exchange) {
-    Reply reply = connection.continueSelfRedirection(exchange);
-    if (reply != null) {
-      exchange.setReply(reply);
-    }
-    return reply != null;
   }
 
   private boolean refuseReadIfBehindRedirection(E exchange) {

@@ -7,7 +7,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
-import io.rejoindb.frontend.LocalReplica;
+import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.keyspace.SlotSizes;

@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
-import io.rejoindb.frontend.SyntheticRequests;
+import io.rejoindb.frontend.mirror.SyntheticRequests;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.FrameHandler;
 import java.net.InetAddress;

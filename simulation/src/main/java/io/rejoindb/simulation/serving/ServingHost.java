@@ -17,7 +17,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.frontend.Frontend;
-import io.rejoindb.frontend.LocalReplica;
+import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.execution.ShadowService;

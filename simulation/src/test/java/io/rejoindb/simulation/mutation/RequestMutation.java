@@ -14,11 +14,14 @@ enum RequestMutation {
       "hasEndedRefusal ? EARLIER_WRITE_ERROR : null",
       "EARLIER_WRITE_ERROR"),
   EVERY_REFUSAL_CLOSES_THE_CONNECTION(
-      "EveryRequestIsAnswered", "PipelineRefusal", "!hasPaused", "true"),
+      "EveryRequestIsAnswered", "pipeline.PipelineOrder", "!hasPaused", "true"),
   WRITE_PASSES_AN_UNREAD_REFUSAL(
-      "PipelinesHaveNoHoles", "PipelineRefusal", "sequence.findUnreadRefusal(slot)", "null"),
+      "PipelinesHaveNoHoles", "pipeline.PipelineOrder", "sequence.findUnreadRefusal(slot)", "null"),
   READ_PASSES_A_REDIRECTED_WRITE(
-      "PipelinesKeepTheirOrder", "PipelineRefusal", "sequence.findUnreadRedirection(slot)", "null"),
+      "PipelinesKeepTheirOrder",
+      "pipeline.PipelineOrder",
+      "sequence.findUnreadRedirection(slot)",
+      "null"),
   EXECUTOR_STARTS_BEFORE_APPLY(
       "EntriesExtendTheCommittedState",
       "WriteExecutor",

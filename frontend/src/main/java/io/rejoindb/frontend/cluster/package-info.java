@@ -1,0 +1,2 @@
+/** The slot map and the redirections, as cluster clients get them. */
+package io.rejoindb.frontend.cluster;

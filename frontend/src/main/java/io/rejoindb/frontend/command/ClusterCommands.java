@@ -1,0 +1,110 @@
+package io.rejoindb.frontend.command;
+
+import io.rejoindb.connection.command.LocalCommand;
+import io.rejoindb.frontend.cluster.TopologyReplies;
+import io.rejoindb.frontend.library.ClientProfile;
+import io.rejoindb.frontend.state.ClientState;
+import io.rejoindb.frontend.state.FrontendContext;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.topology.Topology;
+import java.util.List;
+import java.util.function.Function;
+
+/** The commands of the Cluster protocol. */
+final class ClusterCommands {
+  private ClusterCommands() {}
+
+  static List<LocalCommand<ClientState>> createCommands() {
+    return List.of(
+        createTopologyCommand("cluster|slots", ClusterCommands::describeSlots),
+        createTopologyCommand(
+            "cluster|shards", client -> client.getContext().topologyReplies().getShards()),
+        createTopologyCommand(
+            "cluster|nodes", client -> client.getContext().topologyReplies().getNodes()),
+        LocalCommand.create(
+            "cluster|info", 2, (client, _) -> describeCluster(client.getContext().topology())),
+        // Followers redirect reads in either mode, so that every read is linearizable.
+        LocalCommand.create("readonly", 1, (client, _) -> setReadOnly(client, true)),
+        LocalCommand.create("readwrite", 1, (client, _) -> setReadOnly(client, false)),
+        LocalCommand.create(
+            "asking",
+            1,
+            (client, _) -> {
+              client.startCall();
+              return Reply.OK;
+            }),
+        LocalCommand.create("cluster|myid", 2, (client, _) -> executeMyId(client)),
+        LocalCommand.create(
+            "cluster|keyslot",
+            3,
+            (_, words) -> Reply.integer(HashSlots.computeSlot(words.getBytes(2)))));
+  }
+
+  /**
+   * With replica reads, redis-py sends a pipeline's reads to other nodes than its writes, which
+   * loses their order. So it gets no follower to read from. Version 5.0, the first that sends its
+   * name, would ignore the repeated ranges, and keep no follower as a seed.
+   */
+  private static Reply describeSlots(ClientState client) {
+    TopologyReplies replies = client.getContext().topologyReplies();
+    // node-redis follows no ASK in a pipeline, and loads its slot map without READONLY.
+    if (client.getProfile() == ClientProfile.NODE_REDIS) {
+      return replies.getLeaderLastSlots();
+    }
+    boolean splitsPipelines =
+        client.getReadRedirects().isReadOnly() && client.getProfile() == ClientProfile.REDIS_PY;
+    return splitsPipelines ? replies.getLeaderSlots() : replies.getSlots();
+  }
+
+  private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
+    client.getReadRedirects().setReadOnly(isReadOnly);
+    return Reply.OK;
+  }
+
+  private static Reply executeMyId(ClientState client) {
+    client.getDefaultConnection().recordNodeIdRequest();
+    return Reply.bulk(client.getContext().topologyReplies().getOwnNodeId());
+  }
+
+  /** A client that got too few groups would omit the others from SCAN and FLUSHALL. */
+  private static LocalCommand<ClientState> createTopologyCommand(
+      String name, Function<ClientState, Reply> replyGetter) {
+    return LocalCommand.create(
+        name,
+        2,
+        (client, _) -> {
+          if (!isLayoutValidated(client.getContext())) {
+            return Reply.error(
+                "NOTAPPLIED this replica has no data and knows no leader; ask another");
+          }
+          return client.getContext().topology().isSlotMapUnconfirmed()
+              ? Reply.error(
+                  "NOTAPPLIED this replica has no current slot map from its peers; ask another")
+              : replyGetter.apply(client);
+        });
+  }
+
+  /** A process on a refused volume learns of its leader only through gossip. */
+  private static boolean isLayoutValidated(FrontendContext context) {
+    return context.replica().isLayoutValidated() || context.topology().hasOwnGroupView();
+  }
+
+  /** The state is always ok: ioredis would give up the whole cluster for one group's election. */
+  private static Reply describeCluster(Topology topology) {
+    int groupCount = topology.listGroups().size();
+    long term = topology.getTerm(topology.getOwnGroup()).value();
+    List<String> lines =
+        List.of(
+            "cluster_state:ok",
+            "cluster_slots_assigned:" + HashSlots.SLOT_COUNT,
+            "cluster_slots_ok:" + HashSlots.SLOT_COUNT,
+            "cluster_slots_pfail:0",
+            "cluster_slots_fail:0",
+            "cluster_known_nodes:" + groupCount * topology.getLayout().groupSize(),
+            "cluster_size:" + topology.getSlotMap().getOwners().size(),
+            "cluster_current_epoch:" + term,
+            "cluster_my_epoch:" + term);
+    return Reply.verbatim(String.join("\r\n", lines) + "\r\n");
+  }
+}

@@ -1,0 +1,210 @@
+package io.rejoindb.frontend.command;
+
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.connection.command.Errors;
+import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.command.LocalInterpreter;
+import io.rejoindb.connection.metrics.CommandId;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.connection.session.Transaction;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.frontend.library.JedisScans;
+import io.rejoindb.frontend.pipeline.RecordExchange;
+import io.rejoindb.frontend.state.ClientState;
+import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.feed.FeedRequest;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.RequestSequence;
+import io.rejoindb.records.request.WatchSet;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.topology.Topology;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks one connection's commands, answers the local ones, and makes requests of the others. */
+public final class CommandInterpreter {
+  private static final String WATCH = CommandSpecs.WATCH.getName();
+
+  private final ClientState client;
+  private final LocalInterpreter<ClientState> local;
+  private final Topology topology;
+  private final BooleanSupplier hasUnfinishedRequests;
+
+  // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
+  private byte[] lastName = new byte[0];
+  private @Nullable CommandSpec lastCommand;
+  private CommandId lastCommandId = CommandId.UNKNOWN;
+
+  public CommandInterpreter(ClientState client, BooleanSupplier hasUnfinishedRequests) {
+
+    this.hasUnfinishedRequests = hasUnfinishedRequests;
+    this.client = client;
+    local = new LocalInterpreter<>(ReplicaCommands.TABLE, client);
+    this.topology = client.getContext().topology();
+  }
+
+  public Exchange interpretCommand(byte[][] arguments) {
+    CommandSpec command =
+        Arrays.equals(arguments[0], lastName) ? lastCommand : CommandSpecs.find(arguments[0]);
+    if (command != null && command.isSupported()) {
+      lastName = arguments[0];
+      if (!command.equals(lastCommand)) {
+        lastCommand = command;
+        lastCommandId = CommandId.of(command.getName());
+      }
+      Exchange exchange =
+          command.equals(CommandSpecs.WATCH)
+              ? interpretWatch(arguments)
+              : interpretDataCommand(
+                  command.resolveVariant(client.getSession().findRole()), arguments);
+      return exchange.setCommand(lastCommandId);
+    }
+    Exchange localExchange = local.tryInterpretCommand(arguments);
+    if (localExchange != null) {
+      return localExchange;
+    }
+    return command != null
+        ? interpretDataCommand(command, arguments)
+        : local.rejectUnknownCommand(arguments);
+  }
+
+  /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
+  public static long computeSize(byte[][] arguments) {
+    boolean isWatch =
+        arguments[0].length == WATCH.length()
+            && new LocalArguments(arguments).getKeyword(0).equals(WATCH);
+    long watchSetBytes = isWatch ? (long) WatchSet.KEY_OVERHEAD_BYTES * arguments.length : 0;
+    return Request.computeSize(arguments) + Math.min(watchSetBytes, WatchSet.MAX_SIZE_BYTES);
+  }
+
+  private Exchange rejectWrite(Reply error) {
+    return RequestSequence.isNotApplied(error)
+        ? local.refuseCommand(error)
+        : local.rejectCommand(error);
+  }
+
+  private Exchange interpretDataCommand(CommandSpec command, byte[][] arguments) {
+    Reply error = local.findAccessError(command.getRequiredRole(), command.getName());
+    error = error != null ? error : command.validate(arguments);
+    if (error != null) {
+      return local.rejectCommand(error);
+    }
+    Reply delayError = command.isWrite() ? client.getDeliveryDelay().findError() : null;
+    if (delayError != null) {
+      // A suspend or the drift of a clock adds to the delay of every later write.
+      client.getSession().quit();
+      return local.refuseCommand(delayError);
+    }
+    int slot = command.computeSlot(arguments);
+    Reply groupError = client.getDefaultConnection().checkCommand(client.getProfile(), slot);
+    if (groupError != null) {
+      return local.rejectCommand(groupError);
+    }
+    if (command.equals(CommandSpecs.CHANGES)) {
+      return interpretFeedCommand(arguments, slot);
+    }
+    int requiredSlot =
+        slot == Request.NO_SLOT && !client.getTransaction().isOpen()
+            ? JedisScans.findRequiredSlot(client.getProfile(), topology, command, arguments)
+            : slot;
+    error = findRoutingError(requiredSlot, command.isWrite() || client.getTransaction().isOpen());
+    if (error != null) {
+      if (RequestSequence.isRedirection(error)
+          && client.getTransaction().isOpen()
+          && client.getWatches().isStarted()) {
+        client.getWatches().markCommandRedirected();
+        return Exchange.ofReply(Transaction.QUEUED);
+      }
+      return command.isWrite() ? rejectWrite(error) : local.rejectCommand(error);
+    }
+    Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
+    return client.getTransaction().isOpen()
+        ? client.getTransaction().queueCommand(request, request.getSizeBytes())
+        : new RecordExchange(request);
+  }
+
+  /** A cursor stays with its group, also if the slot of the command's key has moved. */
+  private Exchange interpretFeedCommand(byte[][] arguments, int slot) {
+    if (client.getTransaction().isOpen()) {
+      return local.rejectWithinTransaction(CommandSpecs.CHANGES.getName());
+    }
+    try {
+      FeedRequest request =
+          FeedCommand.parseRequest(arguments, topology.getOwnGroup(), client.acceptsFeedProgress());
+      if (!request.group().equals(topology.getOwnGroup())
+          && topology.getLayout().isRemoved(request.group())) {
+        return local.rejectCommand(
+            Reply.error(
+                "CURSORINVALID the cursor is from group "
+                    + request.group()
+                    + ", which was removed"));
+      }
+      Reply error =
+          request.group().equals(topology.getOwnGroup())
+              ? findRoutingError(request.cursor() == null ? slot : Request.NO_SLOT, false)
+              : client.getGroupRedirects().createOneTimeRedirect(slot, request.group());
+      return error != null
+          ? local.rejectCommand(error)
+          : new RecordExchange(Request.ofFeed(request, arguments, slot));
+    } catch (CommandException invalid) {
+      return local.rejectCommand(invalid.toReply());
+    }
+  }
+
+  private Exchange interpretWatch(byte[][] arguments) {
+    if (arguments.length < 2) {
+      return local.rejectCommand(Errors.createWrongArity(WATCH));
+    }
+    Reply accessError = local.findAccessError(AccessRole.READ_ONLY, WATCH);
+    if (accessError != null) {
+      return local.rejectCommand(accessError);
+    }
+    if (client.getTransaction().isOpen()) {
+      return local.rejectWithinTransaction(WATCH);
+    }
+    client.startCall();
+    int slot = CommandSpecs.WATCH.computeSlot(arguments);
+    Reply error = findRoutingError(slot, true);
+    if (error != null) {
+      client.getWatches().markWatchRejected();
+      return rejectWrite(error);
+    }
+    return new RecordExchange(client.getWatches().watchKeys(arguments, slot));
+  }
+
+  private @Nullable Reply findRoutingError(int slot, boolean isWrite) {
+    if (slot == CommandSpec.CROSS_SLOT) {
+      return Errors.CROSS_SLOT;
+    }
+    Reply sessionError = client.getSessionCheck().findError();
+    if (sessionError != null) {
+      return sessionError;
+    }
+    if (slot == Request.NO_SLOT || topology.acceptsSlot(slot)) {
+      return null;
+    }
+    // Only the router knows whether an earlier write to a slot that has just left was refused.
+    if (isWrite
+        && topology.hasOwnedSlot(slot)
+        && !client.getSequence().hasIndependentWrites()
+        && (hasUnfinishedRequests.getAsBoolean() || client.getSequence().hasOpenRefusal())) {
+      return null;
+    }
+    GroupId owner = topology.getSlotMap().getOwner(slot);
+    if (isWrite) {
+      client
+          .getSequence()
+          .addSlotRedirection(
+              slot, each -> client.getGroupRedirects().redirectFromLeader(each, owner));
+    }
+    Reply redirection = client.getGroupRedirects().createRedirect(slot, owner);
+    if (client.getTransaction().isOpen()) {
+      return redirection;
+    }
+    return client.getWatches().replaceWatchedRedirection(slot, redirection);
+  }
+}

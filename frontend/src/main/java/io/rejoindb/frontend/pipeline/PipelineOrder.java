@@ -1,0 +1,295 @@
+package io.rejoindb.frontend.pipeline;
+
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.frontend.cluster.Redirections;
+import io.rejoindb.frontend.library.ClientProfile;
+import io.rejoindb.frontend.library.RefusalEnd;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.RequestSequence;
+import io.rejoindb.resp.Reply;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what becomes of the requests behind a refused or redirected write, none of which may pass
+ * it. {@link RequestSequence} remembers which errors the connection has got.
+ *
+ * <p>RESP does not mark the end of a pipeline, and its rest may still be in transit. A refusal is
+ * therefore withheld until the client pauses between two requests: whatever it has sent without
+ * knowing of the refusal gets a clear error. A redirection is sent at once, and starts a refusal
+ * only if this process would execute a write before the pause. The writes to moved slots are a
+ * pipeline of their own, because a shared connection goes on with its other slots for ever.
+ *
+ * <p>No pause proves that the client has read the error. So a later request that would pass it is
+ * <em>blocked</em>: it is not executed either. What follows depends on the client's {@link
+ * RefusalEnd}:
+ *
+ * <ul>
+ *   <li>{@code NEW_CONNECTION}: the connection closes, before the blocked reply where a library can
+ *       safely resend, and otherwise after an error.
+ *   <li>{@code NEXT_CALL}: blocked requests get {@code ASK} to this replica, until a command proves
+ *       that a new call has started; see {@link #tryStartCall}.
+ *   <li>{@code PIPELINE_END}: the errors are forgotten at the end of their pipeline.
+ * </ul>
+ */
+public final class PipelineOrder {
+  private enum State {
+    /** No reply waits for a pause. */
+    ACCEPTING,
+    /** A request was blocked, and its error is not yet the next reply. */
+    BLOCKED,
+    /** The next reply is a refusal, and waits for the pause. */
+    WITHHOLDING,
+    /** Like {@link #WITHHOLDING}, in a pipeline in which a request was blocked. */
+    WITHHOLDING_BLOCKED;
+
+    boolean isWithholding() {
+      return this == WITHHOLDING || this == WITHHOLDING_BLOCKED;
+    }
+
+    boolean isBlocked() {
+      return this == BLOCKED || this == WITHHOLDING_BLOCKED;
+    }
+  }
+
+  /** What the order depends on, apart from the requests. */
+  public interface Client {
+    ClientProfile getProfile();
+
+    /** Returns whether a transaction is open, or this process has executed a {@code WATCH}. */
+    boolean isTransactionActive();
+
+    /** Returns the {@code MOVED} to this replica for a request on {@code slot}. */
+    Reply redirectToSelf(int slot);
+  }
+
+  /** The blocked calls of one size in a row after which no proof is expected any more. */
+  private static final int MAX_BLOCKED_CALL_COUNT = 3;
+
+  private static final Reply KEYLESS_READ_ERROR =
+      Reply.error("NOTAPPLIED an earlier request of this pipeline was redirected");
+
+  private final Connection connection;
+  private final RequestSequence sequence;
+  private final Client client;
+  private final PauseDetector pauses;
+  private final InputBurst burst;
+
+  private State state = State.ACCEPTING;
+
+  /** The blocked request before whose reply the connection closes. */
+  private @Nullable Exchange unansweredRequest;
+
+  /** A blocked request for a slot that has returned. It stops no write to another slot. */
+  private @Nullable Exchange withheldExchange;
+
+  /** The sequence number of the exchange whose reply waits for the pause. */
+  private long withheldNumber;
+
+  private int blockedSmallCallCount;
+  private int blockedLargeCallCount;
+
+  public PipelineOrder(Connection connection, RequestSequence sequence, Client client) {
+    this.connection = connection;
+    this.sequence = sequence;
+    this.client = client;
+    pauses = new PauseDetector(connection, sequence, this::onCheck);
+    burst = new InputBurst(connection);
+  }
+
+  /** Returns whether a refusal awaits the end of its pipeline. */
+  public boolean isWithholding() {
+    return state.isWithholding();
+  }
+
+  public void recordInput(int byteCount) {
+    pauses.recordInput();
+    burst.recordInput(byteCount);
+  }
+
+  /** Returns whether the client may be sending a call that it would repeat after a close. */
+  public boolean mayBeReceivingCall() {
+    return getRefusalEnd() == RefusalEnd.NEXT_CALL
+        && (!connection.getInput().isBetweenRequests() || !burst.isSmall());
+  }
+
+  /**
+   * Takes an {@code ASKING}, {@code WATCH} or {@code MULTI}, and returns whether it proves that the
+   * client has read all replies. redis-py sends these only as the first command of a call.
+   */
+  public boolean tryStartCall() {
+    boolean isProof =
+        getRefusalEnd() == RefusalEnd.NEXT_CALL && connection.getReplies().getQueuedCount() == 0;
+    if (isProof) {
+      checkInvariant(!state.isWithholding(), "a withheld reply is queued", state);
+      sequence.endRedirection();
+      forgetErrors();
+    }
+    return isProof;
+  }
+
+  /** Returns the error for a write that would pass the refusal of an earlier pipeline, or null. */
+  public @Nullable Reply findWriteRefusal(RecordExchange write, int slot) {
+    Reply error = sequence.findUnreadRefusal(slot);
+    return error == null ? null : blockRequest(write, slot, error, sequence.refusesAllWrites());
+  }
+
+  /** Like {@link #findWriteRefusal}, for a read that would pass a redirected write. */
+  public @Nullable Reply findReadRefusal(RecordExchange read, int slot) {
+    Reply error = sequence.findUnreadRedirection(slot);
+    if (error == null) {
+      // The resent write to a returned slot will take effect in this group.
+      return slot == Request.NO_SLOT && withheldExchange != null ? KEYLESS_READ_ERROR : null;
+    }
+    // The rest of a redirected pipeline gets errors, like its writes.
+    return sequence.areAllSlotsRedirected()
+        ? error
+        : blockRequest(read, slot, error, sequence.redirectsAllReads());
+  }
+
+  /** Returns whether the connection must close now, without the replies that are queued. */
+  public boolean isCloseDue() {
+    return unansweredRequest != null && connection.getReplies().isNext(unansweredRequest);
+  }
+
+  /**
+   * Returns what to encode for {@code head}, the connection's oldest exchange, whose reply is
+   * {@code reply}, or null if it must wait.
+   */
+  public @Nullable Reply finishReply(Exchange head, Reply reply) {
+    if (head.equals(unansweredRequest) || withholdsReply(head)) {
+      return null;
+    }
+    boolean isSelfRedirection =
+        reply instanceof Reply.SimpleError
+            && getRefusalEnd() == RefusalEnd.NEXT_CALL
+            && Redirections.haveSameTarget(reply, client.redirectToSelf(Request.NO_SLOT));
+    return isSelfRedirection ? Redirections.convertToAsk((Reply.SimpleError) reply) : reply;
+  }
+
+  /** Must be called after each pass of the connection. */
+  public void scheduleCheck() {
+    if (state.isWithholding() || sequence.isRedirectionOpen()) {
+      pauses.scheduleCheck();
+    }
+  }
+
+  /** Must be called before the connection leaves its event loop. */
+  public void cancelCheck() {
+    pauses.cancelCheck();
+  }
+
+  /**
+   * Returns the reply of a blocked request. A close instead of that reply is unsafe within a
+   * transaction, whose start libraries do not repeat, and beside writes to other slots, which were
+   * executed and which they may repeat.
+   */
+  private Reply blockRequest(
+      RecordExchange request, int slot, Reply error, boolean areAllSlotsBlocked) {
+    state = state.isWithholding() ? State.WITHHOLDING_BLOCKED : State.BLOCKED;
+    if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
+      // The first call behind a refusal keeps its error. It may be the rest of the refused
+      // pipeline, which the library would resend after ASK.
+      return RequestSequence.isRedirection(error) ? redirectAllSlotsToSelf().apply(slot) : error;
+    }
+    if (!areAllSlotsBlocked) {
+      withheldExchange = withheldExchange == null ? request : withheldExchange;
+    } else if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
+        && unansweredRequest == null
+        && !request.isInTransaction()) {
+      unansweredRequest = request;
+      connection.getSession().quit();
+    }
+    return error;
+  }
+
+  private IntFunction<Reply> redirectAllSlotsToSelf() {
+    sequence.addSlotRedirection(Request.NO_SLOT, client::redirectToSelf);
+    return client::redirectToSelf;
+  }
+
+  private boolean withholdsReply(Exchange head) {
+    if (!head.equals(withheldExchange) && !sequence.isInOpenRefusal(head.getSequenceNumber())) {
+      return false;
+    }
+    withheldNumber = head.getSequenceNumber();
+    if (!state.isWithholding()) {
+      state = state.isBlocked() ? State.WITHHOLDING_BLOCKED : State.WITHHOLDING;
+      pauses.restartCounts();
+      pauses.scheduleCheck();
+    }
+    // Undecoded input waits for the memory of the earlier exchanges.
+    return !connection.getInput().hasInput() && !pauses.isSilent();
+  }
+
+  private void onCheck() {
+    // A library that uses a connection for one call at a time pauses at the end of each.
+    boolean isOverdue = pauses.isPauseOverdue() && getRefusalEnd() != RefusalEnd.NEXT_CALL;
+    boolean hasPaused = pauses.hasPaused();
+    if (state.isWithholding() && (hasPaused || isOverdue)) {
+      endWithholding(hasPaused);
+    } else if (!state.isWithholding() && (hasPaused || pauses.haveMovedSlotsPaused())) {
+      sequence.endRedirection();
+      if (getRefusalEnd() == RefusalEnd.PIPELINE_END) {
+        sequence.clearEndedRefusals();
+      }
+    }
+    connection.advance();
+  }
+
+  private void endWithholding(boolean hasPaused) {
+    boolean wasBlocked = state.isBlocked();
+    state = State.ACCEPTING;
+    withheldExchange = null;
+    if (wasBlocked && getRefusalEnd() == RefusalEnd.NEXT_CALL) {
+      redirectAllSlotsToSelf();
+    }
+    if (sequence.isInOpenRefusal(withheldNumber)) {
+      sequence.endRefusal();
+    } else {
+      // Writes to other slots may be in flight, and one of them may yet be refused.
+      sequence.endRedirection();
+    }
+    switch (getRefusalEnd()) {
+      case NEW_CONNECTION -> {
+        // Without a pause, no later write is known to be outside the pipeline.
+        if (!hasPaused || (wasBlocked && !client.isTransactionActive())) {
+          connection.getSession().quit();
+        }
+      }
+      case NEXT_CALL -> {
+        if (wasBlocked) {
+          countBlockedCall();
+        }
+      }
+      case PIPELINE_END -> forgetErrors();
+    }
+  }
+
+  /**
+   * The asyncio client sends its {@code ASKING} on another connection, and a client without cluster
+   * support sends none. Repeated small bursts are their retries. Large ones may be one pipeline.
+   */
+  private void countBlockedCall() {
+    blockedSmallCallCount = burst.isSmall() ? blockedSmallCallCount + 1 : 0;
+    blockedLargeCallCount = burst.isSmall() ? 0 : blockedLargeCallCount + 1;
+    if (blockedSmallCallCount == MAX_BLOCKED_CALL_COUNT) {
+      forgetErrors();
+    } else if (blockedLargeCallCount == MAX_BLOCKED_CALL_COUNT) {
+      connection.getSession().quit();
+    }
+  }
+
+  private void forgetErrors() {
+    sequence.clearEndedRefusals();
+    blockedSmallCallCount = 0;
+    blockedLargeCallCount = 0;
+  }
+
+  private RefusalEnd getRefusalEnd() {
+    return client.getProfile().getRefusalEnd();
+  }
+}

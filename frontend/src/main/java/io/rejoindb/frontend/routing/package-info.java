@@ -1,0 +1,2 @@
+/** Tells the router of a connection who leads the group. */
+package io.rejoindb.frontend.routing;

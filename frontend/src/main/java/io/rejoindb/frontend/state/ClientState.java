@@ -1,0 +1,191 @@
+package io.rejoindb.frontend.state;
+
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.command.CommandContext;
+import io.rejoindb.connection.session.ClientSession;
+import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.Transaction;
+import io.rejoindb.frontend.cluster.GroupRedirects;
+import io.rejoindb.frontend.cluster.ReadRedirects;
+import io.rejoindb.frontend.cluster.Redirections;
+import io.rejoindb.frontend.library.ClientProfile;
+import io.rejoindb.frontend.library.DefaultConnectionDetector;
+import io.rejoindb.frontend.pipeline.PipelineOrder;
+import io.rejoindb.frontend.pipeline.Watches;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.RequestSequence;
+import io.rejoindb.records.routing.SessionCheck;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.topology.Topology;
+import java.util.List;
+
+/** What a replica keeps for one connection. Confined to the connection's event loop. */
+public final class ClientState implements CommandContext, PipelineOrder.Client {
+  private final ClientSession session;
+  private final FrontendContext context;
+  private final SessionCheck sessionCheck = new SessionCheck();
+  private final RequestSequence sequence;
+  private final PipelineOrder pipelineOrder;
+  private final Watches watches = new Watches();
+  private final Transaction<Request> transaction;
+  private final ReadRedirects readRedirects;
+  private final GroupRedirects groupRedirects;
+  private final DeliveryDelay deliveryDelay;
+  private final DefaultConnectionDetector defaultConnection;
+
+  private ClientProfile profile = ClientProfile.GENERIC;
+  private boolean followsStandby;
+  private boolean acceptsFeedProgress;
+  private boolean hasForwardedRequest;
+
+  public ClientState(Connection connection, FrontendContext context) {
+    this.context = context;
+    session = connection.getSession();
+    sequence = new RequestSequence(session.getMemory().replies());
+    pipelineOrder = new PipelineOrder(connection, sequence, this);
+    transaction = new Transaction<>(session.getMemory().requests(), watches);
+    readRedirects = new ReadRedirects(context.topology());
+    groupRedirects = new GroupRedirects(context.topology());
+    deliveryDelay = new DeliveryDelay(context, session.getCreationNanos());
+    defaultConnection = new DefaultConnectionDetector(context.topology());
+  }
+
+  @Override
+  public ClientSession getSession() {
+    return session;
+  }
+
+  @Override
+  public ConnectionContext getConnectionContext() {
+    return context.connections();
+  }
+
+  @Override
+  public Transaction<Request> getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  public boolean isClusterMode() {
+    return true;
+  }
+
+  @Override
+  public boolean isPrimary() {
+    return context.replica().findSession() != null;
+  }
+
+  @Override
+  public void resetBackend() {
+    sequence.setIndependentWrites(false);
+    followsStandby = false;
+    readRedirects.setReadOnly(false);
+    sessionCheck.resetCheck(null, null);
+  }
+
+  @Override
+  public void addCapabilities(List<String> capabilities) {
+    if (capabilities.contains("independent-writes")) {
+      sequence.setIndependentWrites(true);
+    }
+    if (capabilities.contains("elapsed-time")) {
+      deliveryDelay.recordElapsedTime(0);
+    }
+    if (capabilities.contains("group-redirects")) {
+      groupRedirects.enableGroupNames();
+    }
+    acceptsFeedProgress |= capabilities.contains("feed-progress");
+  }
+
+  @Override
+  public boolean isTransactionActive() {
+    return transaction.isOpen() || watches.isStarted();
+  }
+
+  @Override
+  public void onLibraryChanged() {
+    profile = ClientProfile.of(session.getLibraryName(), session.getLibraryVersion());
+  }
+
+  @Override
+  public ClientProfile getProfile() {
+    return profile;
+  }
+
+  @Override
+  public Reply redirectToSelf(int slot) {
+    Topology topology = context.topology();
+    return Redirections.createRedirection(topology, topology.getSelf().address()).apply(slot);
+  }
+
+  public FrontendContext getContext() {
+    return context;
+  }
+
+  public SessionCheck getSessionCheck() {
+    return sessionCheck;
+  }
+
+  public RequestSequence getSequence() {
+    return sequence;
+  }
+
+  public PipelineOrder getPipelineOrder() {
+    return pipelineOrder;
+  }
+
+  public Watches getWatches() {
+    return watches;
+  }
+
+  public ReadRedirects getReadRedirects() {
+    return readRedirects;
+  }
+
+  public GroupRedirects getGroupRedirects() {
+    return groupRedirects;
+  }
+
+  public DeliveryDelay getDeliveryDelay() {
+    return deliveryDelay;
+  }
+
+  public DefaultConnectionDetector getDefaultConnection() {
+    return defaultConnection;
+  }
+
+  /**
+   * Returns whether the client has sent {@code RJ.STANDBY}, and so keeps a connection to the
+   * standby.
+   */
+  public boolean followsStandby() {
+    return followsStandby;
+  }
+
+  public void markFollowingStandby() {
+    followsStandby = true;
+  }
+
+  public boolean acceptsFeedProgress() {
+    return acceptsFeedProgress;
+  }
+
+  /** Returns whether another leader may have executed a request of this connection. */
+  public boolean hasForwardedRequest() {
+    return hasForwardedRequest;
+  }
+
+  public void markRequestForwarded() {
+    hasForwardedRequest = true;
+  }
+
+  /**
+   * See {@link PipelineOrder#tryStartCall}. Such a client knows that a refused {@code WATCH}
+   * watches nothing.
+   */
+  public void startCall() {
+    if (pipelineOrder.tryStartCall() && !isTransactionActive() && !transaction.isRefused()) {
+      transaction.unwatchKeys();
+    }
+  }
+}
