@@ -1,5 +1,8 @@
 package io.rejoindb.acceptance.faults;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import java.nio.file.Path;
 import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
@@ -77,6 +80,32 @@ class RollbackTest {
     declareLostOnceAwaited(cluster, members.getFirst());
 
     assertValue(client, KEY, "on three members");
+  }
+
+  @ParameterizedTest(name = "its own volume returns: {0}")
+  @ValueSource(booleans = {true, false})
+  void anEmptyVolumeDoesNotStandInForTheSlowMember(boolean doesVolumeReturn) throws Exception {
+    LocalCluster cluster = clusters.start(1, 0);
+    RejoinClient client = clusters.connect(cluster);
+    List<MemberName> members = listLeaderFirst(cluster);
+    MemberName slowMember = members.getFirst();
+    crashAndRollBack(cluster, client, members, doesVolumeReturn ? 2 : 1);
+    Volumes volumes = cluster.getVolumes();
+    Path intactVolume = volumes.attachVolume(slowMember, volumes.createEmptyVolume(slowMember));
+
+    cluster.start(slowMember);
+
+    cluster.waitUntil(GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
+    assertGroupRefuses(cluster, members);
+    if (doesVolumeReturn) {
+      cluster.kill(List.of(slowMember));
+      volumes.attachVolume(slowMember, intactVolume);
+      cluster.start(slowMember);
+    } else {
+      declareLostOnceAwaited(cluster, slowMember);
+    }
+    assertValue(client, KEY, "on three members");
+    cluster.waitUntilHealthy();
   }
 
   /** {@code members} is C, A, B, D, E. Afterwards every process but C runs. */

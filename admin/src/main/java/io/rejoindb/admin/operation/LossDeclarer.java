@@ -1,5 +1,7 @@
 package io.rejoindb.admin.operation;
 
+import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.LossDeclaration;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
@@ -51,18 +53,19 @@ public final class LossDeclarer {
     if (seat == null) {
       return new Outcome(name, group, false, "it is not a member of group " + group);
     }
+    Generation generation = seat.generation();
     if (view.getObservation(name)
         .findCore(group)
-        .filter(core -> core.report().representsMember())
+        .filter(core -> generation != null && new LossDeclaration(name, generation).isRefutedBy(core.report()))
         .isPresent()) {
-      return new Outcome(name, group, false, "it is running, so it is not lost");
+      return new Outcome(name, group, false, "it is running on its own volume, so it is not lost");
     }
-    if (seat.isAbsent() || seat.generation() == null) {
+    if (seat.isAbsent() || generation == null) {
       return new Outcome(name, group, true, "it is already absent; recovery does not wait for it");
     }
     return sendDeclaration(
         view,
-        new AdminAction.DeclareLost(name, seat.generation()),
+        new AdminAction.DeclareLost(name, generation),
         Quorum.getDataMajority(membership));
   }
 
@@ -71,6 +74,9 @@ public final class LossDeclarer {
     int acceptedCount = 0;
     StringBuilder rejections = new StringBuilder();
     for (GroupView.Responder responder : view.getResponders()) {
+if (responder.name().equals(action.name()) && responder.report().representsMember()) {
+continue;
+}
       RequestResult result = client.send(responder.observation(), view.group(), action);
       if (!result.accepted()) {
         rejections.append("; ").append(responder.name()).append(": ").append(result.detail());

@@ -25,7 +25,7 @@ public final class GroupAnalysis {
 
   private static final Set<RecoveryObstacle.Kind> WAITING_KINDS =
       Set.of(
-          RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
+          RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, RecoveryObstacle.Kind.WAITING_FOR_VOLUMES, RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
 
   /** Obstacles that only the return of an unseen volume, or a forced recovery, removes. */
   private static final Set<RecoveryObstacle.Kind> LOSS_KINDS =
@@ -244,7 +244,11 @@ public final class GroupAnalysis {
                   + names
                   + ", which may hold acknowledged writes that the others lack.",
               adviseOnAwaitedMembers(obstacle.members())
-                  + "Look for the volume first: an empty one counts as a lost disk. Only if the volume is gone for good, use declare-lost.");
+                  + "Look for the volume first. Only if the volume is gone for good, use declare-lost.");
+      case WAITING_FOR_VOLUMES ->
+          new Explanation(
+              "It waits for the own volumes of " + names + ", which may hold acknowledged writes that the others lack.",
+              "Those members run on empty or outdated volumes: restart each on its own. Only if that is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
               "Too few members run on usable volumes: " + obstacle.detail() + ".",

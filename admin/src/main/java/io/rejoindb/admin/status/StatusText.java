@@ -250,7 +250,7 @@ public final class StatusText {
   private static String formatWaitingAdvice(List<GroupStatus> problems) {
     List<GroupStatus> waiting =
         problems.stream()
-            .filter(group -> group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS)
+            .filter(group -> group.obstacle() != null && group.obstacle().isResolvedByDeclaration())
             .filter(group -> !listLossCandidates(group).isEmpty())
             .toList();
     if (waiting.isEmpty()) {
@@ -263,7 +263,7 @@ public final class StatusText {
             .collect(Collectors.joining(" "));
     return "\nWaiting for members: "
         + formatCount(waiting.size(), "group")
-        + ". Start those members. Only if their volumes are gone for good:\n"
+        + ". Start those members on their own volumes. Only if their volumes are gone for good:\n"
         + "  rejoindb declare-lost --config CONFIG "
         + names
         + "\n";
@@ -271,6 +271,9 @@ public final class StatusText {
 
   /** An awaited member that answers, such as one with a full disk, is not lost. */
   private static List<MemberName> listLossCandidates(GroupStatus group) {
+if (group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES) {
+return group.waitingFor();
+}
     return group.members().stream()
         .filter(member -> !member.witness() && member.state() == MemberState.UNREACHABLE)
         .filter(member -> member.failure() == null || !member.failure().isRejection())

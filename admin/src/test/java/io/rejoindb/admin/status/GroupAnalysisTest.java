@@ -134,12 +134,23 @@ class GroupAnalysisTest {
     cluster.setLeader(GROUP, null);
     cluster.getProcess("orders-0-0").obstacle =
         new RecoveryObstacle(
-            RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
-            List.of(),
-            "start or reconnect [orders-1-0]");
+            RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS, List.of(new MemberName("orders-1-0")), "");
 
-    assertThat(getStatus().reason()).startsWith("It waits for other groups").contains("orders-1-0");
-    assertThat(getStatus().advice()).startsWith("Start or reconnect those members");
+    assertThat(getStatus().reason()).startsWith("It waits for a majority of its observers");
+    assertThat(getStatus().advice()).startsWith("Start or reconnect orders-1-0");
+  }
+
+  @Test
+  void advisesADeclarationForAMemberOnAnEmptyVolume() {
+    cluster.setLeader(GROUP, null);
+    cluster.getProcess("orders-0-1").wipe();
+    cluster.getProcess("orders-0-0").obstacle =
+        new RecoveryObstacle(
+            RecoveryObstacle.Kind.WAITING_FOR_VOLUMES, List.of(new MemberName("orders-0-1")), "");
+
+    assertThat(getStatus().reason()).startsWith("It waits for the own volumes of orders-0-1");
+    assertThat(StatusText.formatLossAdvice(getStatus(), "F"))
+        .endsWith("rejoindb declare-lost --config F orders-0-1");
   }
 
   @Test

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "declare-lost",
     description = {
-      "Declare that members will not come back, so that recovery stops waiting.",
+      "Declare that the volumes of members will not come back, so that recovery stops waiting. Each member is down, or runs on an empty volume.",
       "Each counts as a damaged volume: no write is lost while a majority of the group's volumes is intact. If a volume still exists, start the member on it instead."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

@@ -259,12 +259,19 @@ public final class Coordinator {
                 name,
                 "a witness stood in for its report"));
     evidence
+        .listMembersWithUnseenVolume()
+        .forEach(name ->
+            events.emitEvent(
+                ReplicaEvent.Kind.RECOVERY_SKIPPED_VOLUME,
+                name,
+                "a witness showed that its own volume has no later write"));
+    evidence
         .listMembers(evidence::isDeclaredLost)
         .forEach(name ->
             events.emitEvent(
                 ReplicaEvent.Kind.RECOVERY_USED_DECLARATION,
                 name,
-                "declare-lost stood in for its report"));
+                "declare-lost stood in for its volume"));
     evidence
         .listMembers(evidence::isDonated)
         .forEach(name ->

@@ -82,8 +82,7 @@ final class Evidence {
     return Stream.concat(
             valid.stream(),
             getMembership().seats().stream()
-                .filter(this::isDonated)
-                .flatMap(seat -> listDonors(seat).stream()))
+                .filter(seat -> isDonated(seat) || isOnOtherVolume(seat)).flatMap(seat -> listDonors(seat).stream()))
         .toList();
   }
 
@@ -205,19 +204,18 @@ final class Evidence {
   }
 
   /**
-   * Returns whether an operator's declaration stands in for the report of {@code seat}. Every
+   * Returns whether an operator's declaration stands in for the volume of {@code seat}. Every other
    * reporting data member that may have voted must hold it: one that has restarted since may have
    * forgotten that the member came back.
    */
   boolean isDeclaredLost(Seat seat) {
     Membership membership = getMembership();
-    return !isHeard(seat)
-        && membership.countSeats(holder -> holdsDeclaration(holder, seat))
+    return (!isHeard(seat) || isOnOtherVolume(seat))
+ && membership.countSeats(holder -> holdsDeclaration(holder, seat))
             >= Quorum.getDataMajority(membership)
         && membership.seats().stream()
             .allMatch(holder ->
-                holder.isWitness()
-                    || holder.isAbsent()
+                holder.equals(seat) || holder.isWitness() || holder.isAbsent()
                     || !isHeard(holder)
                     || holdsDeclaration(holder, seat));
   }
@@ -234,6 +232,33 @@ final class Evidence {
   List<MemberName> listMissingMembers() {
     return listMembers(
         seat -> !seat.isWitness() && !seat.isAbsent() && !isHeard(seat) && !isDeclaredLost(seat));
+  }
+
+  /**
+   * Returns the data members that run on another volume than their own, which may be intact and hold
+   * an acknowledged write, and which no donor offers and no declaration gives up.
+   */
+  List<MemberName> listMembersWithUnseenVolume() {
+    return listMembers(seat -> isOnOtherVolume(seat) && listDonors(seat).isEmpty() && !isDeclaredLost(seat));
+  }
+
+  /**
+   * Returns whether a data member that may have voted runs on an empty or outdated volume. That of a
+   * learner which K has admitted is its own even before it has stored the history.
+   */
+  private boolean isOnOtherVolume(Seat seat) {
+    PeerTable.PeerReport reporter = findReporter(seat);
+    return !seat.isWitness()
+        && !seat.isAbsent()
+        && reporter != null
+        && reporter.report().volumeUse() == VolumeUse.OWN
+        && !seat.isMatchedBy(reporter.report().generations());
+  }
+
+  /** Returns how many witnesses are voters in K and report from a matching volume. */
+  int countMatchingWitnessVoters() {
+    return getMembership()
+        .countSeats(seat -> seat.isWitness() && seat.isVoter() && !seat.vacant() && hasMatchingVolume(seat));
   }
 
   /** Returns the data members that are declared lost, or run on a volume that does not match. */

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from.
+ * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from on its own volume.
  */
 public final class LossDeclarations {
   private final ReplicaState state;
@@ -82,7 +82,7 @@ public final class LossDeclarations {
   private boolean isHeard(LossDeclaration declaration) {
     return peers.listRecentReports().stream()
         .anyMatch(
-            other -> other.name().equals(declaration.name()) && other.report().representsMember());
+            other -> other.name().equals(declaration.name()) && declaration.isRefutedBy(other.report()));
   }
 
   private @Nullable Seat findCommittedSeat(MemberName name) {

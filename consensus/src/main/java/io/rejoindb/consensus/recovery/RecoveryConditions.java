@@ -106,8 +106,27 @@ final class RecoveryConditions {
     if (damaged.isEmpty()) {
       return null;
     }
-    RecoveryObstacle added = findAddedMemberObstacle(evidence);
-    return added != null ? added : findSilentWitnessObstacle(evidence, damaged);
+    RecoveryObstacle obstacle = findAddedMemberObstacle(evidence);
+    if (obstacle == null) {
+      obstacle = findSilentWitnessObstacle(evidence, damaged);
+    }
+    return obstacle != null ? obstacle : findUnseenVolumeObstacle(evidence);
+  }
+
+  /**
+   * Returns the wait for volumes that may be intact but attached nowhere, or null. Each witness voter
+   * raises the quorum by one. So a write that no witness has is on one more data volume than a
+   * majority, and the best log has it even if one holder is unseen and a minority is rolled back.
+   */
+  private static @Nullable RecoveryObstacle findUnseenVolumeObstacle(Evidence evidence) {
+    List<MemberName> unseen = evidence.listMembersWithUnseenVolume();
+    int unseenCount = unseen.size() + evidence.listMissingMembers().size();
+    return unseen.isEmpty() || unseenCount <= evidence.countMatchingWitnessVoters()
+        ? null
+        : new RecoveryObstacle(
+            RecoveryObstacle.Kind.WAITING_FOR_VOLUMES,
+            unseen,
+            unseen + " run on empty or outdated volumes, and their own may hold acknowledged writes that no other volume has");
   }
 
   /**
@@ -180,12 +199,6 @@ final class RecoveryConditions {
    */
   private static boolean canWitnessesStandIn(Evidence evidence, int missingCount) {
     Membership membership = evidence.getMembership();
-    int witnessCount =
-        membership.countSeats(seat ->
-            seat.isWitness()
-                && seat.isVoter()
-                && !seat.vacant()
-                && evidence.hasMatchingVolume(seat));
     int heardCount =
         membership.countSeats(
             seat -> !seat.isAbsent() && (evidence.isHeard(seat) || evidence.isDeclaredLost(seat)));
@@ -194,7 +207,7 @@ final class RecoveryConditions {
             seat.isPlaceholder() && !evidence.isHeard(seat) && !evidence.isDeclaredLost(seat))
             > 0;
     return evidence.getValid().stream().allMatch(other -> other.report().trustsWitness())
-        && witnessCount >= missingCount
+        && evidence.countMatchingWitnessVoters() >= missingCount
         && heardCount >= Quorum.getSize(membership)
         && !hasUnheardPlaceholder;
   }

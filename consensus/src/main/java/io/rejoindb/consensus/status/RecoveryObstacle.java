@@ -15,6 +15,8 @@ public record RecoveryObstacle(Kind kind, List<MemberName> members, String detai
     NO_MEMBERSHIP,
     /** {@code members} may hold acknowledged writes. Start them, or declare them lost. */
     WAITING_FOR_MEMBERS,
+    /** {@code members} run on empty or outdated volumes. Attach their own, or declare those lost. */
+    WAITING_FOR_VOLUMES,
     /** The volumes of {@code members} do not match. Restore them, or force recovery. */
     TOO_FEW_MATCHING_VOLUMES,
     /** Too few running processes can store the log. Start one of {@code members}. */
@@ -28,6 +30,11 @@ public record RecoveryObstacle(Kind kind, List<MemberName> members, String detai
     /** One of {@code members} has the better claim to coordinate, or hears from a leader. */
     YIELDING,
     /** An election, a Prepare or a log copy is expected to end the wait shortly. */
-    IN_PROGRESS
+    IN_PROGRESS;
+
+    /** Returns whether {@code declare-lost} for {@code members} ends the wait. */
+    public boolean isResolvedByDeclaration() {
+      return this == WAITING_FOR_MEMBERS || this == WAITING_FOR_VOLUMES;
+    }
   }
 }

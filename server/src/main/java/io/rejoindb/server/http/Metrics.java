@@ -121,7 +121,7 @@ final class Metrics {
       addLeader(labels, core);
     }
     RecoveryObstacle obstacle = core.obstacle();
-    if (obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.WAITING_FOR_MEMBERS) {
+    if (obstacle != null && obstacle.kind().isResolvedByDeclaration()) {
       for (MemberName name : obstacle.members()) {
         samples.addFlag(
             "waiting_for_member",

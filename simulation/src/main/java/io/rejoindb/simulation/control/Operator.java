@@ -1,5 +1,7 @@
 package io.rejoindb.simulation.control;
 
+import java.util.stream.Stream;
+import io.rejoindb.consensus.model.MemberName;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.Replica;
@@ -58,13 +60,31 @@ public final class Operator {
       return;
     }
     LossDeclaration declaration = new LossDeclaration(lost.name(), seat.generation());
-    faultBound.recordDeclaration(lost);
+    faultBound.recordDeclaration(lost, declaration);
     for (Member member : scheduler.listMembers()) {
       CoreHost core = scheduler.findResponsiveCore(member);
       if (core != null && reaches.test(member)) {
         sendRequest(core, "declare-lost " + lost, replica -> replica.declareLost(declaration));
       }
     }
+  }
+
+  /** Declares each volume lost for which a recovery waits, and returns whether there was any. */
+  public boolean declareAwaitedVolumesLost() {
+    List<MemberName> names =
+        streamObstacles(RecoveryObstacle.Kind.WAITING_FOR_VOLUMES).flatMap(obstacle -> obstacle.members().stream()).toList();
+    if (names.isEmpty()) {
+      return false;
+    }
+    // A declaration reaches only the process at a member's address, and every reporter must hold it.
+    cluster.listProcesses().stream()
+        .filter(process -> scheduler.isMember(process.getMember()) && process != scheduler.getProcess(process.getMember()))
+        .toList()
+        .forEach(duplicate -> duplicate.crash(ExitCause.KILLED));
+    scheduler.listMembers().stream()
+        .filter(member -> names.contains(member.name()))
+        .forEach(member -> declareLost(member, _ -> true));
+    return true;
   }
 
   /**
@@ -194,10 +214,14 @@ public final class Operator {
   }
 
   private boolean reportsObstacle(RecoveryObstacle.Kind kind) {
+    return streamObstacles(kind).findAny().isPresent();
+  }
+
+  private Stream<RecoveryObstacle> streamObstacles(RecoveryObstacle.Kind kind) {
     return cluster.listProcesses().stream()
         .map(ReplicaProcess::getCore)
-        .map(core -> core == null ? null : core.getStatus().obstacle())
-        .anyMatch(obstacle -> obstacle != null && obstacle.kind() == kind);
+        .flatMap(core -> Stream.ofNullable(core == null ? null : core.getStatus().obstacle()))
+        .filter(obstacle -> obstacle.kind() == kind);
   }
 
   /** Asks every serving core to hand over to {@code target}, or to a voter of its choice. */

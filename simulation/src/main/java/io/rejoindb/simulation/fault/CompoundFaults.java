@@ -76,8 +76,9 @@ final class CompoundFaults {
         supervisor.start(member, copy);
       } else if (leftOut.contains(member) || random.drawChance(member.isWitness() ? 0.7 : 0.2)) {
         supervisor.ensureRunning(member);
-      } else if (swapsVolumes
-          && member.equals(scheduler.getProcess(member).getVolume().getOwner())) {
+      } else if (!member.isWitness() && random.drawChance(0.3) && context.permitsDamage(member)) {
+        supervisor.start(member, cluster.createVolume());
+      } else if (swapsVolumes && member.equals(scheduler.getProcess(member).getVolume().getOwner())) {
         swapped.add(scheduler.getProcess(member));
       } else {
         supervisor.suspendRestarts(member, context.drawLongDuration());

@@ -1,5 +1,9 @@
 package io.rejoindb.simulation.invariant;
 
+import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.Report;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
@@ -39,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * a voter. From then on the voter's volume is the intact one.
  *
  * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
- * recovery appends its membership while a majority is damaged.
+ * recovery appends its membership while a majority is damaged. That recovery must see through a
+ * volume that does not match, so such a member counts only if it is declared lost, and the witnesses count in its place.
  */
 public final class FaultBound implements Observer, CommittedLog.Listener {
   private final Map<MemberName, Member> declaredMembers = new HashMap<>();
@@ -126,7 +131,8 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     excessTolerated = true;
   }
 
-  public void recordDeclaration(Member member) {
+  public void recordDeclaration(Member member, LossDeclaration declaration) {
+heldDeclarations.recordDeclaration(declaration);
     declaredMembers.put(member.name(), member);
     markNewDamage(member);
   }
@@ -222,7 +228,7 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     int damagedCount =
         forced
             ? (int) seatsDamagedSinceForce.stream().filter(seat -> seat < countedSeatCount).count()
-            : countDamaged(countedSeatCount);
+            : countDamagedInRecovery(coordinator, countedSeatCount);
     if (!excessTolerated && damagedCount > dataSeatCount / 2) {
       throw new BeyondFaultBound(coordinator + " recovers with " + damagedCount + " damaged");
     }
@@ -279,6 +285,28 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
       trace.recordDecision("bound", () -> member + " is damaged");
     }
     getSeat(member).markDamaged(lastProposed);
+  }
+
+  private int countDamagedInRecovery(CoreHost coordinator, int countedSeatCount) {
+    List<Seat> previousSeats = Objects.requireNonNull(coordinator.getStatus().membership()).membership().seats();
+    int excusedCount =
+        (int) IntStream.range(0, dataSeatCount)
+            .filter(index -> seats.get(index).isDamaged() && hasOnlyOtherVolumes(coordinator, previousSeats.get(index)))
+            .count();
+    return Math.min(countDamaged(countedSeatCount), countDamaged(seats.size()) - excusedCount);
+  }
+
+  /** Returns whether the recovery saw no matching volume for {@code seat}, and needed one. */
+  private boolean hasOnlyOtherVolumes(CoreHost coordinator, Seat seat) {
+    List<Report> reports =
+        promises.getReports(coordinator.getIdentity().self(), coordinator.getStatus().report().term()).entrySet().stream()
+            .filter(entry -> entry.getKey().name().equals(seat.name()))
+            .map(Map.Entry::getValue)
+            .toList();
+    return !seat.isAbsent()
+        && !heldDeclarations.isHeld(coordinator, seat.name())
+        && !reports.isEmpty()
+        && reports.stream().noneMatch(report -> seat.isMatchedBy(report.generations()));
   }
 
   private int countDamaged(int seatCount) {

@@ -1,5 +1,9 @@
 package io.rejoindb.simulation.invariant;
 
+import java.util.HashMap;
+import io.rejoindb.consensus.model.GenerationId;
+import java.util.Map;
+import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.MemberName;
@@ -14,13 +18,19 @@ import java.util.Set;
 
 /**
  * The loss declarations that each core is entitled to hold: those that the operator gave it, until
- * it hears the member or promises to a coordinator without one. Messages decide that, not the
+ * it hears the member, admitted or on the declared volume, or promises to a coordinator without one. Messages decide that, not the
  * core's own table, so a core that keeps a declaration too long is not excused.
  */
 final class HeldDeclarations implements Observer {
   private record Declaration(Peer holder, MemberName name) {}
 
   private final Set<Declaration> declarations = new HashSet<>();
+
+  private final Map<MemberName, GenerationId> declaredGenerations = new HashMap<>();
+
+  void recordDeclaration(LossDeclaration declaration) {
+    declaredGenerations.put(declaration.name(), declaration.generation().id());
+  }
 
   boolean isHeld(CoreHost core, MemberName name) {
     return declarations.contains(new Declaration(core.getIdentity().self(), name));
@@ -37,8 +47,7 @@ final class HeldDeclarations implements Observer {
   public void onMessageReceived(CoreHost core, Peer sender, Envelope envelope) {
     if (!declarations.isEmpty()
         && envelope.message() instanceof Message.Announcement announcement
-        && announcement.report().volumeUse() == VolumeUse.OWN
-        && !announcement.report().has(Report.Flag.STALLED)) {
+        && showsMember(sender.name(), announcement.report())) {
       declarations.remove(new Declaration(core.getIdentity().self(), sender.name()));
     }
   }
@@ -50,5 +59,12 @@ final class HeldDeclarations implements Observer {
           declaration.holder().equals(core.getIdentity().self())
               && !declarations.contains(new Declaration(recipient, declaration.name())));
     }
+  }
+
+  private boolean showsMember(MemberName name, Report report) {
+    GenerationId declared = declaredGenerations.get(name);
+    return report.volumeUse() == VolumeUse.OWN
+        && !report.has(Report.Flag.STALLED)
+        && (report.admission() != null || (declared != null && report.generations().contains(declared)));
   }
 }

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.invariant;
 
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
@@ -19,23 +20,30 @@ import java.util.Set;
  * Which cores each recovery prepared. Coordinators that do not hear each other can share a term.
  */
 final class RecoveryPromises implements Observer {
-  private record Promise(Peer participant, Peer coordinator, Term term) {}
+  private record Recovery(Peer coordinator, Term term) {}
 
-  private final Set<Promise> promises = new HashSet<>();
+
+
+  
+private final Map<Recovery, Map<Peer, Report>> reports = new HashMap<>();
   private final Map<MembershipEntry, Peer> authors = new HashMap<>();
 
   /** Returns whether {@code core} sent a promise to the recovery that wrote {@code entry}. */
   boolean hasPromised(CoreHost core, MembershipEntry entry) {
     Peer author = authors.get(entry);
     return author != null
-        && promises.contains(
-            new Promise(core.getIdentity().self(), author, entry.position().term()));
+        && getReports(author, entry.position().term()).containsKey(core.getIdentity().self());
+  }
+
+  /** Returns the report in each promise that was sent to {@code coordinator} in {@code term}. */
+  Map<Peer, Report> getReports(Peer coordinator, Term term) {
+    return reports.getOrDefault(new Recovery(coordinator, term), Map.of());
   }
 
   @Override
   public void onMessageSent(CoreHost core, Peer recipient, Envelope envelope) {
-    if (envelope.message() instanceof Message.Promise) {
-      promises.add(new Promise(core.getIdentity().self(), recipient, envelope.term()));
+    if (envelope.message() instanceof Message.Promise promise) {
+      reports.computeIfAbsent(new Recovery(recipient, envelope.term()), _ -> new HashMap<>()).put(core.getIdentity().self(), promise.report());
     }
   }
 

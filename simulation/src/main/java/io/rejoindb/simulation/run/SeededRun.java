@@ -33,6 +33,11 @@ public final class SeededRun {
     BOUND_EXCEEDED_UNPLANNED
   }
 
+  /** What the operator had to do within the fault bound. */
+  public enum OperatorStep {
+    DECLARED_VOLUME_LOST
+  }
+
   private final Environment environment;
   private final RunPlan plan;
   private final Group group;
@@ -103,7 +108,7 @@ public final class SeededRun {
     return verdict;
   }
 
-  /** The operator acts only beyond the fault bound, or on what a forced recovery left behind. */
+  /** The operator acts only beyond the fault bound, on what a forced recovery left behind, or on a volume that no witness can vouch for. */
   static Verdict waitForConvergence(Group group) {
     Environment environment = group.environment();
     Convergence convergence = new Convergence(group);
@@ -122,6 +127,8 @@ public final class SeededRun {
           return Verdict.ALL_LOGS_LOST;
         }
         verdict = Verdict.CONVERGED_AFTER_FORCE;
+      } else if (group.operator().declareAwaitedVolumesLost()) {
+        environment.counters().increment(OperatorStep.DECLARED_VOLUME_LOST);
       }
     }
     return verdict;

@@ -109,6 +109,7 @@ final class DonorScenarios {
     script.settle();
     script.startEmpty("A");
     script.restart("BC");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
     donor.crash(ExitCause.KILLED);
   }

@@ -42,6 +42,7 @@ final class ForcedRecoveryScenarios {
     script.restart("AB");
     script.requireRefusal();
     script.check("C is detached", script.getGroup().operator().detachOtherHistories());
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -59,6 +60,7 @@ final class ForcedRecoveryScenarios {
     script.getGroup().checkers().faultBound().tolerateExcess();
     script.startEmpty("A");
     siblings.subList(1, 3).forEach(sibling -> restartOnVolume(script, sibling));
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -96,6 +98,7 @@ final class ForcedRecoveryScenarios {
     script.cutPower("AC");
     script.restart("AB");
     script.startEmpty("C");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -195,7 +198,7 @@ final class ForcedRecoveryScenarios {
     checkNoDataIsSetAside(script);
   }
 
-  /** C is rolled back to the replaced history in a power cut, and rejoins without an operator. */
+  /** C is rolled back to the replaced history in a power cut, and sets that data aside by itself. */
   static void rollBackToReplacedHistory(Script script) {
     var backup = script.copyVolumes("C");
     script.cutPower("ABC");
@@ -204,6 +207,7 @@ final class ForcedRecoveryScenarios {
     script.cutPower("ABC");
     script.restart("AB");
     script.startOn(backup);
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -217,6 +221,7 @@ final class ForcedRecoveryScenarios {
     script.restart("AB");
     script.startEmpty("C");
     script.startOn(backup);
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 

@@ -38,6 +38,7 @@ final class QuorumScenarios {
     script.cutPower("ABC");
     script.startEmpty("A");
     script.restart("BC");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 

@@ -318,6 +318,15 @@ public final class Script {
                 .anyMatch(obstacle -> obstacle != null && obstacle.kind() == kind));
   }
 
+  /** Requires that a recovery waits for volumes that do not match, and declares them lost. */
+  void declareAwaitedVolumesLost() {
+    require("a recovery waits for volumes", group.operator()::declareAwaitedVolumesLost);
+  }
+
+  void declareLost(String names) {
+    listMembers(names).forEach(member -> group.operator().declareLost(member, _ -> true));
+  }
+
   /**
    * Requires that the group refuses and names {@code name}, and serves once that is declared lost.
    */

@@ -45,6 +45,7 @@ final class SlowLeaderScenarios {
     script.cutPower("ABC");
     script.restart("AB");
     script.startEmpty("C");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 

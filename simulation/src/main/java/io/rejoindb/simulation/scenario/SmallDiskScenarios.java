@@ -11,12 +11,13 @@ final class SmallDiskScenarios {
 
   /**
    * D and E have discarded their stores when A and B lose their disks. Three disks are intact, so
-   * the group must recover unattended, which it could not if D and E had become empty.
+   * the group must recover without force, which it could not if D and E had become empty.
    */
   static void wipeTwoBesideDiscardedStores(Script script) {
     cutPowerAfterDiscarding(script, "DE");
     script.startEmpty("AB");
     script.restart("CDE");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -32,6 +33,7 @@ final class SmallDiskScenarios {
     script.cutPower("ABCDE");
     script.startEmpty("AB");
     script.restart("CDE");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 

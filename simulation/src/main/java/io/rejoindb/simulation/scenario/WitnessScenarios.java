@@ -60,7 +60,10 @@ final class WitnessScenarios {
     dropMessagesBetween(script, "AW");
     script.startEmpty(emptyNames);
     script.restart("ABCDEW".replace(emptyNames, ""));
-    script.requireWrite();
+    if (emptyNames.length() > 1) {
+script.declareAwaitedVolumesLost();
+    }
+script.requireWrite();
   }
 
   /**
@@ -81,6 +84,7 @@ final class WitnessScenarios {
     dropMessagesBetween(script, "AE");
     script.startEmpty("B");
     script.restart("ACDE");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -113,6 +117,7 @@ final class WitnessScenarios {
     script.cutPower("ABCDEW");
     script.restart("ABEW");
     script.startEmpty("D");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -123,6 +128,7 @@ final class WitnessScenarios {
     script.cutPower("ABCEW");
     script.restart("ABDW");
     script.startEmpty("E");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 
@@ -136,6 +142,7 @@ final class WitnessScenarios {
     script.heal();
     script.restart("AC");
     script.startEmpty("BW");
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 

@@ -42,14 +42,13 @@ enum Mutation {
       new Patch("ReplicaState", ".withNewGeneration(generation)", "")),
   SUPERSEDED_PROCESS_REPORTS(
       Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
-      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes(")),
+      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes("), countOtherVolumesAsHeard()),
   REFUSED_PROCESS_COUNTS_WITHOUT_DONOR(
       Scenario.SWAP_HOLDER_WITH_OTHER_GROUP,
       new Patch("Evidence", "&& !listDonors(seat).isEmpty()", "")),
 
   RECOVERY_IGNORES_VERIFYING_DONOR(
-      Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR,
-      new Patch("Assessor", "if (verification != null)", "if (false)"),
+      Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR, new Patch("Assessor", "if (verification != null)", "if (false)"), countOtherVolumesAsHeard(),
       new Patch(
           "Evidence",
           "all.addAll(others);",
@@ -88,7 +87,7 @@ enum Mutation {
 
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
-      new Patch("AdmissionState", ".filter(state::hasOpened)", "")),
+      new Patch("AdmissionState", ".filter(state::hasOpened)", ""), countOtherVolumesAsHeard()),
   DECLARATION_IS_PERSISTED(
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(
@@ -160,7 +159,7 @@ enum Mutation {
       new Patch(
           "ImageInstaller",
           "previous.store().close();",
-          "previous.store().close(); root.setDataAside();")),
+          "previous.store().close(); root.setDataAside();"), countOtherVolumesAsHeard()),
   ACKNOWLEDGEMENT_COUNTS_BY_NAME(
       Scenario.ACKNOWLEDGE_THROUGH_CLONE,
       new Patch(
@@ -202,24 +201,26 @@ enum Mutation {
               + " || evidence.isHeard(seat) ||")),
   RECOVERY_PRECEDES_WITNESS_VETO(
       Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
-      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null")),
+      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null"), countOtherVolumesAsHeard()),
   RECOVERY_IGNORES_ADDED_MEMBERS(
       Scenario.START_RETIRED_MEMBERS,
-      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()")),
+      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()"), countOtherVolumesAsHeard()),
   RECOVERY_READS_ONLY_OWN_ADDRESS_FILE(
       Scenario.START_RETIRED_MEMBERS_WITH_OUTDATED_FILES,
       new Patch(
           "RecoveryConditions",
           "other.report().addedMembers().stream()",
-          "evidence.getOwn().report().addedMembers().stream()")),
-  RECOVERY_PRECEDES_OTHER_GROUPS(
-      Scenario.START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS,
-      new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),
-      new Patch("ObserverReports", "answers.hasQuorum()", "true")),
+          "evidence.getOwn().report().addedMembers().stream()"), countOtherVolumesAsHeard()),
   TIMEOUT_REPLACES_OBSERVERS(
       Scenario.RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS,
       new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),
       new Patch("ObserverReports", "answers.hasQuorum()", "true")),
+  EMPTY_VOLUME_PROVES_LOSS(
+      Scenario.START_EMPTY_BESIDE_ABSENT_WITNESS,
+      countOtherVolumesAsHeard()),
+  WITNESS_VOUCHES_FOR_EVERY_VOLUME(
+      Scenario.START_TWO_EMPTY_BESIDE_ONE_WITNESS,
+      new Patch("RecoveryConditions", "unseenCount <= evidence", "1 <= evidence")),
   SYNC_NEEDS_NO_QUORUM(
       Scenario.RESTORE_ALL_VOLUMES_AFTER_SYNC,
       new Patch("ObserverSync", "answers.hasQuorum()", "true")),
@@ -246,5 +247,10 @@ enum Mutation {
   /** Gives every random seed the setting under which a mutant has an effect. */
   private static Patch setWitnessTrust(boolean trusted) {
     return new Patch("RunPlan", "timing.witnessDelay() % 2 == 0", Boolean.toString(trusted));
+  }
+
+  /** Also added to the mutants whose fault leaves a volume that does not match, which this hides. */
+  private static Patch countOtherVolumesAsHeard() {
+    return new Patch("RecoveryConditions", "return unseen.isEmpty() ||", "return true ||");
   }
 }

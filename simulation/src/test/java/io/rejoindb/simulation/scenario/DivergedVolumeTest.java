@@ -43,6 +43,7 @@ class DivergedVolumeTest {
     var intactVolume = script.getVolumes("A");
     script.startOn(backups);
     script.startEmpty("A");
+script.declareAwaitedVolumesLost();
     for (int i = 0; i < 4; i++) {
       script.requireCompaction();
     }

@@ -21,9 +21,6 @@ class RetiredMembersTest {
           Checkers.Scope.ALL);
 
   @Test
-  @ExpectedToFail(
-      value = "An address template names no successor",
-      withExceptions = Violation.class)
   void groupWaitsForSuccessorsThatNoAddressFileLists() {
     group.cluster().setAddedMembers(AddedMembers.NONE);
 
@@ -31,9 +28,6 @@ class RetiredMembersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No running process has a file that names a successor",
-      withExceptions = Violation.class)
   void groupWaitsForSuccessorsIfEveryAddressFileIsOutdated() {
     Stream.of("A", "B", "C").map(MemberName::new).forEach(group.cluster()::revertAddressFile);
 

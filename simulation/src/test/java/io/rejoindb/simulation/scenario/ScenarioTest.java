@@ -62,7 +62,7 @@ class ScenarioTest {
         assertThat(result.failure())
             .as("%s, seed %d", scenario, seed)
             .hasMessageMatching(
-                "Script: expected that (a write is acknowledged|RECOVERY_USED_WITNESS is emitted|RECOVERY_PREPARE_STARTED is emitted)");
+                "Script: expected that (a write is acknowledged|a recovery waits for volumes|RECOVERY_USED_WITNESS is emitted|RECOVERY_PREPARE_STARTED is emitted)");
       } else {
         assertThat(result.failure()).as("%s, seed %d", scenario, seed).isNull();
         assertThat(result.verdict()).isEqualTo(Verdict.CONVERGED);

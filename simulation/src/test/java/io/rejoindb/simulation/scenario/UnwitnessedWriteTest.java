@@ -31,9 +31,6 @@ class UnwitnessedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The witness's intact volume holds no later position",
-      withExceptions = AssertionError.class)
   void refusesWithoutAWriteAcknowledgedWhileTheWitnessWasAbsent() {
     makeAbsent("W");
 
@@ -43,9 +40,6 @@ class UnwitnessedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Other groups learn a position only after its acknowledgment",
-      withExceptions = AssertionError.class)
   void refusesWithoutAWriteAcknowledgedAfterTheLastWatermark() {
     makeAbsent("W");
     script.recordWatermark();

@@ -1,0 +1,73 @@
+package io.rejoindb.simulation.scenario;
+
+import io.rejoindb.simulation.host.SimulatedVolume;
+import io.rejoindb.simulation.host.Member;
+import java.util.Map;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+/** Traces in which a member starts on an empty volume while its own is intact and detached. */
+final class EmptyVolumeScenarios {
+  private EmptyVolumeScenarios() {}
+
+  /** A write is on A, B and C only. A starts empty, and B and C come back rolled back. */
+  static void startEmptyBesideAbsentWitness(Script script) {
+    script.cutPower("W");
+    script.requireRole("W", Role.ABSENT);
+    var backups = script.copyVolumes("BC");
+    var intactVolume = script.getVolumes("A");
+    WitnessScenarios.cutPowerAfterWriteWithoutDAndE(script);
+    script.startOn(backups);
+    script.startEmpty("A");
+    script.restart("DEW");
+    requireWaitUntilAttached(script, "A", intactVolume);
+  }
+
+  /**
+   * A write is on A, B, C and D, and the witness has not heard of it. A and B start empty, and C and
+   * D come back rolled back.
+   */
+  static void startTwoEmptyBesideOneWitness(Script script) {
+    var backups = script.copyVolumes("CD");
+    var intactVolumes = script.getVolumes("AB");
+    script.partition("EW");
+    script.requireWrite();
+    script.cutPower("ABCDEW");
+    script.heal();
+    script.startOn(backups);
+    script.startEmpty("AB");
+    script.restart("EW");
+    requireWaitUntilAttached(script, "AB", intactVolumes);
+  }
+
+  /** The witness shows that no write is missing, so one empty volume needs no operator. */
+  static void startEmptyBesideWitnessVoter(Script script) {
+    script.cutPower("ABCDEW");
+    script.startEmpty("A");
+    script.restart("BCDEW");
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_SKIPPED_VOLUME);
+    script.requireWrite();
+  }
+
+  /** Two volumes are destroyed in a power cut. The witness vouches for one, the operator for the other. */
+  static void declareEmptyMemberLost(Script script) {
+    script.cutPower("ABCDEW");
+    script.startEmpty("AB");
+    script.restart("CDEW");
+    script.requireRefusal();
+script.declareLost("A");
+script.requireWrite();
+  }
+
+  private static void requireWaitUntilAttached(
+      Script script, String names, Map<Member, SimulatedVolume> intactVolumes) {
+    script.tryWrite();
+    script.requireObstacleOnAnyMember(RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
+    script.requireRefusal();
+    // The checker counts a member as damaged until it votes again, also on its intact volume.
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.cutPower(names);
+    script.startOn(intactVolumes);
+    script.requireWrite();
+  }
+}
