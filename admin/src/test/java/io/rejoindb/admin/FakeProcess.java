@@ -121,6 +121,8 @@ public final class FakeProcess {
         addedMembers,
         false,
         false,
+        null,
+        null,
         null);
   }
 

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
@@ -199,7 +200,7 @@ public final class Replica {
   public @Nullable Watermark findWatermark() {
     return Watermark.createInHistory(
         state.isForcing() ? state.getHistory() : state.getDurable().history(),
-        member.data == null ? LogPosition.ZERO : member.data.log.getCommitPosition(),
+        member.data == null ? LogPrefix.EMPTY : member.data.log.getCommittedPrefix(),
         member.isProven() && !state.isForcing());
   }
 

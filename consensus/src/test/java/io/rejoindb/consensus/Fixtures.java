@@ -91,6 +91,8 @@ public final class Fixtures {
         List.of(),
         false,
         false,
+        null,
+        null,
         null);
   }
 

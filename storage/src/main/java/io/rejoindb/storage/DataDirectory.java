@@ -152,6 +152,12 @@ record DataDirectory(Disk disk, String path) {
     LogIndex appliedIndex = applied.position().index();
     memberships.addAll(reader.readFrom(appliedIndex.next()));
     return new LogSummary(
-        range.base(), range.termStarts(), range.lastIndex(), appliedIndex, memberships, true);
+        range.base(),
+        range.termStarts(),
+        range.lastIndex(),
+        appliedIndex,
+        memberships,
+        applied.lineage(),
+        true);
   }
 }

@@ -14,7 +14,6 @@ import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.storage.log.Log;
-import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.storage.state.StateStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -29,18 +28,13 @@ import java.util.function.BiConsumer;
  * image would not fit.
  */
 public final class ImageImport implements Closeable {
-  /** Computes the receiver's state after its last committed entry. */
-  interface CommittedState {
-    AppliedState computeState() throws IOException;
-  }
-
   private final ImageSource source;
   private final ImageManifest manifest;
   private final DataDirectory staging;
   private final StateStore.Factory stores;
   private final StagedStoreVerifier verifier;
   private final BiConsumer<LogSummary, GroupFormat> onStaged;
-  private final CommittedState committedState;
+
   private final CheckpointCopier checkpoint;
   private final Log log;
   private final long reserveBytes;
@@ -55,7 +49,6 @@ public final class ImageImport implements Closeable {
       StorageOptions options,
       long setAsideBytes,
       long saltSeed,
-      CommittedState committedState,
       BiConsumer<LogSummary, GroupFormat> onStaged)
       throws IOException {
     this.source = source;
@@ -63,7 +56,7 @@ public final class ImageImport implements Closeable {
     this.staging = staging;
     this.stores = stores;
     this.verifier = verifier;
-    this.committedState = committedState;
+
     this.onStaged = onStaged;
     Disk disk = staging.disk();
     disk.createDirectory(staging.path());
@@ -106,11 +99,9 @@ public final class ImageImport implements Closeable {
       copied = copyNext();
     } while (copied);
     Disk disk = staging.disk();
-    AppliedState applied;
     LogSummary summary;
     try {
-      applied = verifier.verifyStore();
-      summary = DataDirectory.summarize(log, applied);
+      summary = DataDirectory.summarize(log, verifier.verifyStore());
     } catch (CorruptDataException corrupt) {
       disk.deleteRecursively(staging.path());
       source.verifyFiles();
@@ -120,11 +111,7 @@ public final class ImageImport implements Closeable {
     disk.syncDirectory(staging.path());
     disk.syncDirectory(Disk.ROOT);
     onStaged.accept(summary, logFormat.max(stores.readFormat(disk, staging.getStorePath())));
-    return new StagedImage(
-        manifest.historyId(),
-        summary,
-        applied.maxRecoveryTerm(),
-        applied.conflictsWith(committedState.computeState()));
+    return new StagedImage(manifest.historyId(), summary);
   }
 
   /** Closes the staged files, which a later import resumes from. It does not close the source. */

@@ -3,7 +3,6 @@ package io.rejoindb.storage;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.port.FetchResult;
@@ -12,11 +11,9 @@ import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.storage.identity.VolumeRoot;
 import io.rejoindb.storage.image.ImageManifest;
 import io.rejoindb.storage.image.ImageSource;
-import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.storage.state.StateStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -70,7 +67,6 @@ public final class ImageInstaller {
         options,
         estimateSetAsideBytes(source.getManifest()),
         shared.drawSaltSeed(),
-        this::computeCommittedState,
         (summary, format) -> {
           stagedFormat = format;
           stagedSummary = summary;
@@ -176,25 +172,6 @@ public final class ImageInstaller {
             .scanEntries(committedIndex.next(), entry -> byteCount.add(entry.estimateByteCount()));
       }
       return byteCount.sum();
-    }
-  }
-
-  /** Returns the state that the store will have once it has applied the committed entries. */
-  private AppliedState computeCommittedState() throws IOException {
-    try (Closeable _ = shared.lockForReading()) {
-      AppliedState state = shared.getStore().getAppliedState();
-      while (true) {
-        LogIndex index = state.position().index();
-        List<LogEntry> entries =
-            shared.getLog().readEntries(index.next(), commitIndex, options.imageChunkBytes());
-        // The store may have applied the next entry meanwhile, and the log dropped it.
-        AppliedState next =
-            entries.isEmpty() ? shared.getStore().getAppliedState() : state.advance(entries);
-        if (!next.position().index().isAfter(index)) {
-          return state;
-        }
-        state = next;
-      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.storage.identity.Identity;
@@ -33,6 +34,12 @@ public record OfferedLog(VolumeOwner owner, DurableState state, LogRange range) 
   /** Returns the log for a donor's core, which needs no memberships and applies nothing. */
   public LogSummary toSummary() {
     return new LogSummary(
-        range.base(), range.termStarts(), range.lastIndex(), range.base().index(), List.of(), true);
+        range.base(),
+        range.termStarts(),
+        range.lastIndex(),
+        range.base().index(),
+        List.of(),
+        Lineage.createUnknown(range.getLastPosition()),
+        true);
   }
 }

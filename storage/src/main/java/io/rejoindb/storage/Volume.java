@@ -292,4 +292,9 @@ public final class Volume implements ImageProvider, Closeable {
   public void close() throws IOException {
     shared.close();
   }
+
+  /** Returns the highest format of any entry that the volume has stored. Any thread may call it. */
+  public GroupFormat getFormat() {
+    return root.getFormat();
+  }
 }

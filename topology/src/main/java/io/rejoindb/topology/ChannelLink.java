@@ -64,7 +64,7 @@ final class ChannelLink implements GossipLink {
   @Override
   public void send(GossipMessage message) {
     if (channel.isWritable()) {
-      byte[] frame = GossipCodec.encode(message);
+      byte[] frame = GossipCodec.encode(message, protocol);
       traffic.countSentMessage(frame.length);
       channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
     } else {

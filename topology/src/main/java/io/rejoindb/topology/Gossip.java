@@ -138,6 +138,11 @@ public final class Gossip implements OutsideWatermarks {
     agent.syncWatermark(watermark, timeout, onSynced);
   }
 
+  @Override
+  public List<Watermark> listKnownWatermarks() {
+    return agent.listKnownWatermarks();
+  }
+
   /**
    * Reports the last commit position, closes all links and saves the watermarks. The volume must
    * stay open until the future completes. Any thread may call it.

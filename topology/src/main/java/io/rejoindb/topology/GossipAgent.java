@@ -48,6 +48,10 @@ public final class GossipAgent implements OutsideWatermarks {
   private final WatermarkStore watermarkStore = new WatermarkStore();
 
   private final MemberNameStore memberNameStore;
+
+  /** What the observers know of this replica's own group. */
+  private final WatermarkTable ownWatermarks = new WatermarkTable();
+
   private final FallbackLinks fallbackLinks;
 
   private List<OutboundLink> outboundLinks = List.of();
@@ -124,12 +128,17 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
-    new ObserverRound(topology, host, null, onFetched).start(timeout);
+    new ObserverRound(topology, host, null, ownWatermarks, onFetched).start(timeout);
   }
 
   @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
-    new ObserverRound(topology, host, watermark, onSynced).start(timeout);
+    new ObserverRound(topology, host, watermark, ownWatermarks, onSynced).start(timeout);
+  }
+
+  @Override
+  public List<Watermark> listKnownWatermarks() {
+    return ownWatermarks.listWatermarks(topology.getOwnGroup());
   }
 
   /** Reports the last commit position, and closes all links. */
@@ -185,13 +194,24 @@ public final class GossipAgent implements OutsideWatermarks {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
       case Claims(var entry) -> flood.mergeStoredClaims(entry);
-      case Watermarks(var watermarks) -> watermarkStore.raiseAll(watermarks);
+      case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
     }
     if (message instanceof Views || message instanceof Claims) {
       saveStoredClaimsIfIdle();
+    }
+  }
+
+  /**
+   * An observer answers with those of this group, and a replica of another group reports its own.
+   */
+  private void receiveWatermarks(List<GroupWatermark> watermarks) {
+    if (watermarks.stream().allMatch(entry -> entry.group().equals(topology.getOwnGroup()))) {
+      ownWatermarks.raiseAll(watermarks);
+    } else {
+      watermarkStore.raiseAll(watermarks);
     }
   }
 
@@ -228,6 +248,9 @@ public final class GossipAgent implements OutsideWatermarks {
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();
+    }
+    if (tickCount % TICKS_PER_SAVE == 0) {
+      outboundLinks.forEach(OutboundLink::requestWatermarks);
     }
     if (tickCount % TICKS_PER_HEARTBEAT == 0) {
       flood.sendHeartbeats();

@@ -5,6 +5,7 @@ import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Watermark;
@@ -31,11 +32,17 @@ public final class GossipCodec {
   private static final int DIGEST = 3;
   private static final int STORED_CLAIMS = 4;
   private static final int WATERMARK_SYNC = 5;
+  private static final int WATERMARKS_WITH_LINEAGE = 6;
 
   private GossipCodec() {}
 
   public static byte[] encode(GossipMessage message) {
-    return Encoder.encode(message, GossipCodec::writeMessage);
+    return encode(message, PeerProtocol.LATEST);
+  }
+
+  /** Encodes one frame, without the fields that {@code protocol} lacks. */
+  public static byte[] encode(GossipMessage message, PeerProtocol protocol) {
+    return Encoder.encode(message, (out, value) -> writeMessage(out, value, protocol));
   }
 
   /**
@@ -48,13 +55,31 @@ public final class GossipCodec {
   }
 
   static void writeWatermark(Encoder out, GroupWatermark entry) {
+    writeWatermarkWithoutLineage(out, entry);
+    ValueCodec.writeLineage(out, entry.watermark().lineage());
+  }
+
+  static GroupWatermark readWatermark(Decoder in) {
+    GroupWatermark entry = readWatermarkWithoutLineage(in);
+    Watermark watermark = entry.watermark();
+    return new GroupWatermark(
+        entry.group(),
+        new Watermark(
+            watermark.historyId(),
+            watermark.epoch(),
+            watermark.position(),
+            ValueCodec.readLineage(in)));
+  }
+
+  /** Writes the encoding of release 0.2.0. */
+  static void writeWatermarkWithoutLineage(Encoder out, GroupWatermark entry) {
     ValueCodec.writeGroupId(out, entry.group());
     ValueCodec.writeHistoryId(out, entry.watermark().historyId());
     out.writeInt(entry.watermark().epoch());
     ValueCodec.writePosition(out, entry.watermark().position());
   }
 
-  static GroupWatermark readWatermark(Decoder in) {
+  static GroupWatermark readWatermarkWithoutLineage(Decoder in) {
     return new GroupWatermark(
         ValueCodec.readGroupId(in),
         new Watermark(ValueCodec.readHistoryId(in), in.readInt(), ValueCodec.readPosition(in)));
@@ -71,7 +96,7 @@ public final class GossipCodec {
         ValueCodec.readGroupId(in), in.readLong(), in.readList(GossipCodec::readClaim));
   }
 
-  private static void writeMessage(Encoder out, GossipMessage message) {
+  private static void writeMessage(Encoder out, GossipMessage message, PeerProtocol protocol) {
     boolean hasClaims =
         message instanceof Views(var views)
             && views.stream().anyMatch(view -> !view.claims().isEmpty());
@@ -89,9 +114,13 @@ public final class GossipCodec {
         out.writeByte(STORED_CLAIMS);
         writeStoredClaims(out, entry);
       }
+      case Watermarks(var watermarks) when protocol.isAtLeast(PeerProtocol.V4) -> {
+        out.writeByte(WATERMARKS_WITH_LINEAGE);
+        out.writeList(watermarks, GossipCodec::writeWatermark);
+      }
       case Watermarks(var watermarks) -> {
         out.writeByte(WATERMARKS);
-        out.writeList(watermarks, GossipCodec::writeWatermark);
+        out.writeList(watermarks, GossipCodec::writeWatermarkWithoutLineage);
       }
       case WatermarkSync(var entry) -> {
         out.writeByte(WATERMARK_SYNC);
@@ -115,7 +144,8 @@ public final class GossipCodec {
           new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
       case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
       case STORED_CLAIMS -> new Claims(readStoredClaims(in));
-      case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermark));
+      case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermarkWithoutLineage));
+      case WATERMARKS_WITH_LINEAGE -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_SYNC -> new WatermarkSync(readWatermark(in));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
       default -> throw new MalformedDataException("unknown gossip message type " + type);

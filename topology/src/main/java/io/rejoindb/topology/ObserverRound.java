@@ -34,7 +34,7 @@ final class ObserverRound {
   private final Consumer<Answers> onFinished;
   private final GroupId group;
   private final Observers observers;
-  private final WatermarkTable answers = new WatermarkTable();
+  private final WatermarkTable answers;
   private final List<GossipLink> links = new ArrayList<>();
   private final Map<MemberName, GroupId> answeredNames = new HashMap<>();
   private final Set<MemberAddress> pendingTargets = new HashSet<>();
@@ -44,15 +44,18 @@ final class ObserverRound {
    * Creates an idle round.
    *
    * @param syncedWatermark null for a fetch
+   * @param answers holds the earlier answers, and gets those of this round
    */
   ObserverRound(
       Topology topology,
       GossipHost host,
       @Nullable Watermark syncedWatermark,
+      WatermarkTable answers,
       Consumer<Answers> onFinished) {
     this.topology = topology;
     this.host = host;
     this.syncedWatermark = syncedWatermark;
+    this.answers = answers;
     this.onFinished = onFinished;
     this.group = topology.getOwnGroup();
     this.observers = Observers.choose(topology.getLayout(), group);
@@ -144,8 +147,7 @@ final class ObserverRound {
       links.forEach(GossipLink::close);
       onFinished.accept(
           new Answers(
-              answers.getForGroup(group).stream().map(GroupWatermark::watermark).toList(),
-              hasQuorum() ? List.of() : listSilentObservers()));
+              answers.listWatermarks(group), hasQuorum() ? List.of() : listSilentObservers()));
     }
   }
 

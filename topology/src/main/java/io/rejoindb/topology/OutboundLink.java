@@ -1,7 +1,9 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +73,14 @@ final class OutboundLink {
     }
   }
 
+  /** Asks what the observer knows of this group, which a recovery may not have heard. */
+  void requestWatermarks() {
+    GroupId group = topology.getOwnGroup();
+    if (link != null && link.isWritable() && !neighbor.group().equals(group)) {
+      link.send(new WatermarkRequest(group));
+    }
+  }
+
   boolean isConnected() {
     return link != null;
   }
@@ -93,6 +103,7 @@ final class OutboundLink {
       retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
       onConnected.accept(connected);
       connected.addCloseListener(this::scheduleRetry);
+      requestWatermarks();
     }
   }
 

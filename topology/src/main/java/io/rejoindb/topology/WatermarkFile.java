@@ -6,6 +6,7 @@ import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.platform.disk.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -20,7 +21,8 @@ final class WatermarkFile {
   private static final String ADDED_GROUPS_FILE_NAME = "watermarks-added";
 
   private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
-  private static final int FORMAT_VERSION = 1;
+  private static final int VERSION_WITHOUT_LINEAGE = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private final Disk disk;
   private final int initialGroupCount;
@@ -65,25 +67,30 @@ final class WatermarkFile {
   private static void writeContents(Encoder out, List<GroupWatermark> watermarks) {
     out.writeByte(FORMAT_VERSION);
     out.writeList(watermarks, GossipCodec::writeWatermark);
-    out.writeInt(computeChecksum(watermarks));
+    out.writeInt(computeChecksum(watermarks, GossipCodec::writeWatermark));
   }
 
   private static List<GroupWatermark> readContents(Decoder in) {
     int version = in.readByte();
-    if (version != FORMAT_VERSION) {
+    boolean hasLineage = version != VERSION_WITHOUT_LINEAGE;
+    if (hasLineage && version != FORMAT_VERSION) {
       throw new MalformedDataException("unknown format version " + version);
     }
-    List<GroupWatermark> watermarks = in.readList(GossipCodec::readWatermark);
-    if (in.readInt() != computeChecksum(watermarks)) {
+    List<GroupWatermark> watermarks =
+        in.readList(
+            hasLineage ? GossipCodec::readWatermark : GossipCodec::readWatermarkWithoutLineage);
+    BiConsumer<Encoder, GroupWatermark> writer =
+        hasLineage ? GossipCodec::writeWatermark : GossipCodec::writeWatermarkWithoutLineage;
+    if (in.readInt() != computeChecksum(watermarks, writer)) {
       throw new MalformedDataException("the checksum does not match");
     }
     return watermarks;
   }
 
-  private static int computeChecksum(List<GroupWatermark> watermarks) {
+  private static int computeChecksum(
+      List<GroupWatermark> watermarks, BiConsumer<Encoder, GroupWatermark> writer) {
     CRC32C checksum = new CRC32C();
-    watermarks.forEach(
-        entry -> checksum.update(Encoder.encode(entry, GossipCodec::writeWatermark)));
+    watermarks.forEach(entry -> checksum.update(Encoder.encode(entry, writer)));
     return (int) checksum.getValue();
   }
 }

@@ -223,6 +223,8 @@ final class GossipCluster implements AutoCloseable {
               List.of(),
               false,
               false,
+              null,
+              null,
               null);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(

@@ -1,14 +1,17 @@
 package io.rejoindb.acceptance.faults;
 
+import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
+import static io.rejoindb.acceptance.faults.WitnessTest.declareLostOnceAwaited;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.Volumes;
 import java.util.ArrayList;
@@ -38,8 +41,9 @@ class ColdRestartTest {
     Random random = new Random(witnessCount);
 
     for (int round = 0; round < ROUND_COUNT; round++) {
+      List<MemberName> members = listLeaderFirst(cluster);
       if (hasBadVolumes) {
-        prepareBadVolumes(cluster);
+        prepareBadVolumes(cluster, members);
       }
       client.execute(Commands.set(KEY, "round " + round));
       cluster.killAll();
@@ -52,6 +56,11 @@ class ColdRestartTest {
         Thread.sleep(random.nextInt(MAX_START_GAP_MILLIS));
       }
 
+      if (hasBadVolumes && witnessCount == 0) {
+        cluster.waitUntil(
+            GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
+        declareLostOnceAwaited(cluster, members.get(1));
+      }
       assertValue(client, KEY, "round " + round);
       cluster.waitUntilHealthy();
     }
@@ -59,8 +68,8 @@ class ColdRestartTest {
   }
 
   /** Makes the leader's next start a rollback, and another member's a start on an empty volume. */
-  private static void prepareBadVolumes(LocalCluster cluster) throws Exception {
-    List<MemberName> members = listLeaderFirst(cluster);
+  private static void prepareBadVolumes(LocalCluster cluster, List<MemberName> members)
+      throws Exception {
     Volumes volumes = cluster.getVolumes();
     volumes.attachVolume(members.get(0), volumes.copyVolume(cluster.getProcess(members.get(0))));
     volumes.attachVolume(members.get(1), volumes.createEmptyVolume(members.get(1)));

@@ -9,6 +9,7 @@ import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.util.List;
@@ -56,6 +57,10 @@ class MisplacedVolumesTest {
     MemberName donor = new MemberName("orders-1-0");
     writeAndRollBack(cluster, client, members.subList(1, 3), members.subList(3, 5));
     cluster.getVolumes().swapVolumes(owner, donor);
+    cluster.start(
+        cluster.getLayout().getMembers(new GroupId(1)).stream()
+            .filter(name -> !name.equals(donor))
+            .toList());
 
     cluster.start(owner).waitForEvent("LOG_OFFERED", LocalCluster.TIMEOUT);
 

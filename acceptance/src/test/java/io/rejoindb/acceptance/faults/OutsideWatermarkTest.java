@@ -68,7 +68,7 @@ class OutsideWatermarkTest {
   @ExpectedToFail(
       value = "a group that was never created cannot be distinguished from a stopped one",
       withExceptions = AssertionError.class)
-  void groupWithOneEmptyVolumeRecoversBeforeAnAddedGroupIsCreated() throws Exception {
+  void groupRecoversBeforeAnAddedGroupIsCreated() throws Exception {
     LocalCluster cluster = clusters.start(1, 0);
     Cli.assertSucceeds(
         "add-groups",
@@ -78,8 +78,7 @@ class OutsideWatermarkTest {
         "--base-port=" + clusters.closeLater(PortRange.reserve(30)).getBasePort());
     List<MemberName> members = cluster.getLayout().getMembers(RESTORED_GROUP);
     cluster.kill(members);
-    MemberName emptied = members.getLast();
-    cluster.getVolumes().attachVolume(emptied, cluster.getVolumes().createEmptyVolume(emptied));
+
     cluster.start(members);
 
     var status =

@@ -1,8 +1,5 @@
 package io.rejoindb.acceptance.faults;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.rejoindb.consensus.status.RecoveryObstacle;
-import java.nio.file.Path;
 import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
@@ -17,8 +14,10 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.Volumes;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A write is durable on A, B and C only. Everything crashes; A, or A and B, come back rolled back,
@@ -95,7 +95,8 @@ class RollbackTest {
 
     cluster.start(slowMember);
 
-    cluster.waitUntil(GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
+    cluster.waitUntil(
+        GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
     assertGroupRefuses(cluster, members);
     if (doesVolumeReturn) {
       cluster.kill(List.of(slowMember));

@@ -79,6 +79,9 @@ class WitnessTest {
     cluster.waitUntilVolumesOpen();
     if (!isWitnessTrusted) {
       declareLostOnceAwaited(cluster, members.getFirst());
+    } else if (damage == Damage.EMPTY) {
+      // One witness vouches for one member.
+      declareLostOnceAwaited(cluster, members.get(1));
     }
     Instant startTime = Instant.now();
 

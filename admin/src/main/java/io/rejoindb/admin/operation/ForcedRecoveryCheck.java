@@ -82,6 +82,7 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
     Membership membership = Objects.requireNonNull(source.core().membership()).membership();
     boolean isNeeded =
         obstacles.contains(RecoveryObstacle.Kind.BEHIND_WATERMARK)
+            || obstacles.contains(RecoveryObstacle.Kind.DIVERGED)
             || membership.countSeats(seat -> isMatching(seat, source))
                 < Quorum.getDataMajority(membership);
     if (isNeeded && !obstacles.contains(RecoveryObstacle.Kind.OTHER_HISTORY)) {

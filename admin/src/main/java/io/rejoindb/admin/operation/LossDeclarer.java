@@ -1,14 +1,14 @@
 package io.rejoindb.admin.operation;
 
-import io.rejoindb.consensus.model.Generation;
-import io.rejoindb.consensus.model.LossDeclaration;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -56,7 +56,8 @@ public final class LossDeclarer {
     Generation generation = seat.generation();
     if (view.getObservation(name)
         .findCore(group)
-        .filter(core -> generation != null && new LossDeclaration(name, generation).isRefutedBy(core.report()))
+        .filter(core ->
+            generation != null && new LossDeclaration(name, generation).isRefutedBy(core.report()))
         .isPresent()) {
       return new Outcome(name, group, false, "it is running on its own volume, so it is not lost");
     }
@@ -64,9 +65,7 @@ public final class LossDeclarer {
       return new Outcome(name, group, true, "it is already absent; recovery does not wait for it");
     }
     return sendDeclaration(
-        view,
-        new AdminAction.DeclareLost(name, generation),
-        Quorum.getDataMajority(membership));
+        view, new AdminAction.DeclareLost(name, generation), Quorum.getDataMajority(membership));
   }
 
   private Outcome sendDeclaration(
@@ -74,9 +73,9 @@ public final class LossDeclarer {
     int acceptedCount = 0;
     StringBuilder rejections = new StringBuilder();
     for (GroupView.Responder responder : view.getResponders()) {
-if (responder.name().equals(action.name()) && responder.report().representsMember()) {
-continue;
-}
+      if (responder.name().equals(action.name()) && responder.report().representsMember()) {
+        continue;
+      }
       RequestResult result = client.send(responder.observation(), view.group(), action);
       if (!result.accepted()) {
         rejections.append("; ").append(responder.name()).append(": ").append(result.detail());

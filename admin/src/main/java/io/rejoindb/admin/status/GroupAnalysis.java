@@ -25,7 +25,9 @@ public final class GroupAnalysis {
 
   private static final Set<RecoveryObstacle.Kind> WAITING_KINDS =
       Set.of(
-          RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, RecoveryObstacle.Kind.WAITING_FOR_VOLUMES, RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
+          RecoveryObstacle.Kind.WAITING_FOR_MEMBERS,
+          RecoveryObstacle.Kind.WAITING_FOR_VOLUMES,
+          RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS);
 
   /** Obstacles that only the return of an unseen volume, or a forced recovery, removes. */
   private static final Set<RecoveryObstacle.Kind> LOSS_KINDS =
@@ -197,7 +199,10 @@ public final class GroupAnalysis {
         .filter(obstacle ->
             obstacle.kind() != RecoveryObstacle.Kind.NO_MEMBERSHIP
                 || responders.stream().noneMatch(GroupAnalysis::hasLog))
-        .min(Comparator.comparing(obstacle -> UNINFORMATIVE_KINDS.contains(obstacle.kind())));
+        .min(
+            Comparator.comparing((RecoveryObstacle obstacle) ->
+                    obstacle.kind() != RecoveryObstacle.Kind.DIVERGED)
+                .thenComparing(obstacle -> UNINFORMATIVE_KINDS.contains(obstacle.kind())));
   }
 
   private static boolean hasLog(GroupView.Responder responder) {
@@ -247,7 +252,9 @@ public final class GroupAnalysis {
                   + "Look for the volume first. Only if the volume is gone for good, use declare-lost.");
       case WAITING_FOR_VOLUMES ->
           new Explanation(
-              "It waits for the own volumes of " + names + ", which may hold acknowledged writes that the others lack.",
+              "It waits for the own volumes of "
+                  + names
+                  + ", which may hold acknowledged writes that the others lack.",
               "Those members run on empty or outdated volumes: restart each on its own. Only if that is gone for good, use declare-lost.");
       case TOO_FEW_USABLE_MEMBERS ->
           new Explanation(
@@ -270,6 +277,7 @@ public final class GroupAnalysis {
           new Explanation(
               "Its volumes lack writes that were acknowledged: " + obstacle.detail() + ".",
               "Restart its members on their latest volumes." + forceRecovery);
+      case DIVERGED -> explainDivergence(obstacle);
       case OTHER_HISTORY ->
           new Explanation(
               "Its volumes hold different histories: "
@@ -282,6 +290,18 @@ public final class GroupAnalysis {
               "It is electing a leader or recovering: " + obstacle.detail() + ".",
               "Run status again in a few seconds.");
     };
+  }
+
+  private Explanation explainDivergence(RecoveryObstacle obstacle) {
+    return new Explanation(
+        "It has stopped, because it has acknowledged writes in two different logs: "
+            + obstacle.detail()
+            + ".",
+        "A recovery from old copies of its volumes has lost writes. Choose the log to keep: the one that served last, or that of the original volumes."
+            + " Run its holders on their volumes and every other member on an empty one, and keep the volumes that you detach."
+            + " Then: rejoindb force-recover --config CONFIG --group "
+            + view.group()
+            + " --accept-data-loss");
   }
 
   private Explanation explainMissingData(String forceRecovery) {

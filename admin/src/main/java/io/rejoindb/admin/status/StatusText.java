@@ -271,9 +271,9 @@ public final class StatusText {
 
   /** An awaited member that answers, such as one with a full disk, is not lost. */
   private static List<MemberName> listLossCandidates(GroupStatus group) {
-if (group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES) {
-return group.waitingFor();
-}
+    if (group.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES) {
+      return group.waitingFor();
+    }
     return group.members().stream()
         .filter(member -> !member.witness() && member.state() == MemberState.UNREACHABLE)
         .filter(member -> member.failure() == null || !member.failure().isRejection())

@@ -156,6 +156,9 @@ public final class MessageCodec {
         writeIndex(out, update.commitIndex());
         out.writeNullable(update.committedMembership(), EntryCodec::writeMembershipEntry);
         out.writeLong(update.readRound());
+        if (out.hasFieldsOf(PeerProtocol.V4)) {
+          out.writeNullable(update.lineage(), ValueCodec::writeLineage);
+        }
       }
       case Probe probe -> {
         out.writeEnum(Type.PROBE);
@@ -247,7 +250,8 @@ public final class MessageCodec {
               in.readNullable(EntryCodec::readMembershipEntry),
               readIndex(in),
               in.readNullable(EntryCodec::readMembershipEntry),
-              in.readLong());
+              in.readLong(),
+              in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(ValueCodec::readLineage) : null);
       case PROBE -> new Probe(in.readLong());
       case ANNOUNCEMENT ->
           new Announcement(in.readLong(), in.readLong(), readReport(in), readUptime(in));

@@ -21,18 +21,33 @@ import static io.rejoindb.consensus.codec.ValueCodec.writeTerm;
 
 import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.BootstrapPlan;
+import io.rejoindb.consensus.model.Divergence;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.Lineage;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.WitnessPosition;
 import io.rejoindb.consensus.model.WitnessRecord;
+import java.util.List;
 import java.util.Set;
 
 /** Encodes what a member persists and reports about itself. */
 public final class StateCodec {
+  // A state ends with a set of flags, and the optional parts that they name. Release 0.2.0 reads
+  // only the first, so a volume stays compatible with it until it needs another part.
+  private static final int HAS_WITNESS_RECORD = 1;
+  private static final int HAS_WITNESS_LINEAGE = 2;
+  private static final int HAS_DIVERGENCE = 4;
+  private static final int HAS_WITNESS_POSITION = 8;
+  private static final int MAX_FLAGS = 2 * HAS_WITNESS_POSITION - 1;
+
   private StateCodec() {}
 
   public static void writeState(Encoder out, DurableState state) {
@@ -42,17 +57,51 @@ public final class StateCodec {
     out.writeNullable(state.votedFor(), ValueCodec::writeGenerationId);
     out.writeNullable(state.plan(), StateCodec::writePlan);
 
-    out.writeNullable(state.witnessRecord(), StateCodec::writeWitnessRecord);
+    WitnessRecord witnessRecord = state.witnessRecord();
+    Lineage lineage = witnessRecord == null ? null : witnessRecord.lineage();
+    Divergence divergence = state.divergence();
+    WitnessPosition witnessPosition = state.witnessPosition();
+    out.writeByte(
+        (witnessRecord == null ? 0 : HAS_WITNESS_RECORD)
+            | (lineage == null ? 0 : HAS_WITNESS_LINEAGE)
+            | (divergence == null ? 0 : HAS_DIVERGENCE)
+            | (witnessPosition == null ? 0 : HAS_WITNESS_POSITION));
+    if (witnessRecord != null) {
+      writeWitnessRecord(out, witnessRecord);
+    }
+    if (lineage != null) {
+      ValueCodec.writeLineage(out, lineage);
+    }
+    if (divergence != null) {
+      writeDivergence(out, divergence);
+    }
+    if (witnessPosition != null) {
+      writeWitnessPosition(out, witnessPosition);
+    }
   }
 
   public static DurableState readState(Decoder in) {
+    History history = in.readNullable(ValueCodec::readHistory);
+    List<GenerationId> generations = in.readList(ValueCodec::readGenerationId);
+    Term term = readTerm(in);
+    GenerationId votedFor = in.readNullable(ValueCodec::readGenerationId);
+    BootstrapPlan plan = in.readNullable(StateCodec::readPlan);
+    int flags = in.readByte();
+    if (flags > MAX_FLAGS) {
+      throw new MalformedDataException(
+          "the flags of a state are " + flags + ", expected at most " + MAX_FLAGS);
+    }
     return new DurableState(
-        in.readNullable(ValueCodec::readHistory),
-        in.readList(ValueCodec::readGenerationId),
-        readTerm(in),
-        in.readNullable(ValueCodec::readGenerationId),
-        in.readNullable(StateCodec::readPlan),
-        in.readNullable(StateCodec::readWitnessRecord));
+        history,
+        generations,
+        term,
+        votedFor,
+        plan,
+        (flags & HAS_WITNESS_RECORD) == 0
+            ? null
+            : readWitnessRecord(in, (flags & HAS_WITNESS_LINEAGE) != 0),
+        (flags & HAS_DIVERGENCE) == 0 ? null : readDivergence(in),
+        (flags & HAS_WITNESS_POSITION) == 0 ? null : readWitnessPosition(in));
   }
 
   public static void writeReport(Encoder out, Report report) {
@@ -77,6 +126,10 @@ public final class StateCodec {
     out.writeBoolean(report.addressUnconfirmed());
     out.writeBoolean(report.witnessWaitExpired());
     out.writeNullable(report.witnessPosition(), StateCodec::writeWitnessPosition);
+    if (out.hasFieldsOf(PeerProtocol.V4)) {
+      out.writeNullable(report.committedPrefix(), StateCodec::writePrefix);
+      out.writeNullable(report.divergence(), StateCodec::writeDivergence);
+    }
   }
 
   public static Report readReport(Decoder in) {
@@ -101,7 +154,27 @@ public final class StateCodec {
         in.readList(ValueCodec::readName),
         in.readBoolean(),
         in.readBoolean(),
-        in.readNullable(StateCodec::readWitnessPosition));
+        in.readNullable(StateCodec::readWitnessPosition),
+        in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readPrefix) : null,
+        in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readDivergence) : null);
+  }
+
+  private static void writePrefix(Encoder out, LogPrefix prefix) {
+    writePosition(out, prefix.position());
+    ValueCodec.writeLineage(out, prefix.lineage());
+  }
+
+  private static LogPrefix readPrefix(Decoder in) {
+    return new LogPrefix(readPosition(in), ValueCodec.readLineage(in));
+  }
+
+  private static void writeDivergence(Encoder out, Divergence divergence) {
+    writeHistoryId(out, divergence.historyId());
+    out.writeString(divergence.evidence());
+  }
+
+  private static Divergence readDivergence(Decoder in) {
+    return new Divergence(readHistoryId(in), in.readString());
   }
 
   private static void writeWitnessPosition(Encoder out, WitnessPosition reported) {
@@ -157,11 +230,12 @@ public final class StateCodec {
     out.writeNullable(witnessRecord.committedMembership(), EntryCodec::writeMembershipEntry);
   }
 
-  private static WitnessRecord readWitnessRecord(Decoder in) {
+  private static WitnessRecord readWitnessRecord(Decoder in, boolean hasLineage) {
     return new WitnessRecord(
         readPosition(in),
         readMembershipEntry(in),
         readIndex(in),
-        in.readNullable(EntryCodec::readMembershipEntry));
+        in.readNullable(EntryCodec::readMembershipEntry),
+        hasLineage ? ValueCodec.readLineage(in) : null);
   }
 }

@@ -6,11 +6,13 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.RecoveryMark;
 import io.rejoindb.consensus.model.Term;
 
 /** Encodes ids, names, addresses and log positions. */
@@ -108,5 +110,23 @@ public final class ValueCodec {
 
   public static History readHistory(Decoder in) {
     return new History(readHistoryId(in), in.readList(ValueCodec::readHistoryId));
+  }
+
+  public static void writeLineage(Encoder out, Lineage lineage) {
+    writeTerm(out, lineage.maxRecoveryTerm());
+    out.writeList(lineage.recoveries(), ValueCodec::writeRecovery);
+  }
+
+  public static Lineage readLineage(Decoder in) {
+    return new Lineage(readTerm(in), in.readList(ValueCodec::readRecovery));
+  }
+
+  public static void writeRecovery(Encoder out, RecoveryMark recovery) {
+    writePosition(out, recovery.position());
+    out.writeLong(recovery.generationHash());
+  }
+
+  public static RecoveryMark readRecovery(Decoder in) {
+    return new RecoveryMark(readPosition(in), in.readLong());
   }
 }

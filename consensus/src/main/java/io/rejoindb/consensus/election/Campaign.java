@@ -238,7 +238,8 @@ public final class Campaign {
   }
 
   private boolean canCampaign() {
-    return admissionState.isProven()
+    return state.findDivergence() == null
+        && admissionState.isProven()
         && log.hasStore()
         && !state.isLeaving()
         && !state.isStorageStalled();

@@ -1,8 +1,7 @@
 package io.rejoindb.consensus.leader;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
-import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.port.ReadCallback;
@@ -16,7 +15,7 @@ import java.util.Deque;
  * none can then go on from a log without that position, however many volumes are rolled back.
  */
 public final class ObserverSync {
-  private record Request(ServingSession session, LogPosition position, ReadCallback callback) {}
+  private record Request(ServingSession session, LogPrefix committed, ReadCallback callback) {}
 
   private final Timers timers;
   private final OutsideWatermarks observers;
@@ -35,7 +34,7 @@ public final class ObserverSync {
 
   public void addRequest(ServingSession session, ReadCallback callback) {
     if (leadership.isServing(session)) {
-      requests.add(new Request(session, log.getCommitPosition(), callback));
+      requests.add(new Request(session, log.getCommittedPrefix(), callback));
       timers.requestTick();
     } else {
       callback.onRejected();
@@ -52,10 +51,10 @@ public final class ObserverSync {
     }
     isRoundActive = true;
     Request last = requests.getLast();
-    History history = last.session().history();
+
     int batchSize = requests.size();
     observers.syncWatermark(
-        new Watermark(history.id(), history.epoch(), last.position()),
+        new Watermark(last.session().history(), last.committed()),
         timers.getTiming().getObserverTimeout(),
         answers -> {
           isRoundActive = false;
@@ -69,7 +68,7 @@ public final class ObserverSync {
   private void confirmRequests(int requestCount) {
     for (int i = 0; i < requestCount; i++) {
       Request request = requests.removeFirst();
-      request.callback().onConfirmed(request.position().index());
+      request.callback().onConfirmed(request.committed().position().index());
     }
   }
 }

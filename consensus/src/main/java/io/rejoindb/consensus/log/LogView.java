@@ -2,6 +2,7 @@ package io.rejoindb.consensus.log;
 
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.MembershipEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ public interface LogView {
   LogPosition getLastPosition();
 
   LogIndex getCommitIndex();
+
+  /** Returns a prefix that every later leader has, within the fault bound. */
+  LogPrefix getCommittedPrefix();
 
   /** Returns the last committed membership known, if any, and every later one, in order. */
   List<MembershipEntry> getMemberships();

@@ -3,9 +3,11 @@ package io.rejoindb.consensus.log;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.port.ReplicaStorage;
@@ -30,6 +32,7 @@ public final class ReplicatedLog implements LogView {
   private final List<MembershipEntry> memberships = new ArrayList<>();
   private final EntryCache cache = new EntryCache();
   private TermIndex terms;
+  private LineageIndex lineages;
   private LogIndex durableIndex;
   private LogIndex commitIndex;
   private long appendedByteCount;
@@ -51,6 +54,7 @@ public final class ReplicatedLog implements LogView {
     this.events = events;
     this.storage = storage;
     terms = new TermIndex(summary);
+    lineages = new LineageIndex(summary, terms);
     memberships.addAll(summary.memberships());
     durableIndex = summary.lastIndex();
     commitIndex = summary.appliedIndex();
@@ -91,6 +95,21 @@ public final class ReplicatedLog implements LogView {
 
   public LogPosition getCommitPosition() {
     return getPosition(commitIndex);
+  }
+
+  /** Returns the prefix up to {@code index}, which is at least the commit index. */
+  public LogPrefix getPrefix(LogIndex index) {
+    return new LogPrefix(getPosition(index), lineages.getLineage(index));
+  }
+
+  @Override
+  public LogPrefix getCommittedPrefix() {
+    return getPrefix(commitIndex);
+  }
+
+  /** Returns whether the group's format has {@code format}, so that no earlier build returns. */
+  public boolean hasFormat(GroupFormat format) {
+    return storage.getFormat().isAtLeast(format);
   }
 
   public boolean isInstalling() {
@@ -150,6 +169,7 @@ public final class ReplicatedLog implements LogView {
       appendedByteCount += entry.estimateByteCount();
       if (entry instanceof MembershipEntry membership) {
         memberships.add(membership);
+        lineages.append(membership, getPosition(entry.index().previous()));
         timers.requestTick();
       }
     }
@@ -198,6 +218,7 @@ public final class ReplicatedLog implements LogView {
         ReplicaEvent.Kind.LOG_TRUNCATED,
         "dropped uncommitted entries " + lastIndex.next() + " to " + getLastIndex());
     terms.truncateAfter(lastIndex);
+    lineages.truncateAfter(lastIndex);
     cache.truncateAfter(lastIndex);
     memberships.removeIf(membership -> membership.index().isAfter(lastIndex));
     durableIndex = durableIndex.min(lastIndex);
@@ -263,6 +284,7 @@ public final class ReplicatedLog implements LogView {
 
   /** Drops the memberships that a later durable and committed one has replaced. */
   public void pruneMemberships() {
+    lineages.pruneBefore(commitIndex);
     LogIndex settledIndex = commitIndex.min(durableIndex);
     while (memberships.size() > 1 && settledIndex.isAtLeast(memberships.get(1).index())) {
       memberships.removeFirst();
@@ -295,6 +317,7 @@ public final class ReplicatedLog implements LogView {
     hasStore = true;
     rewriteCount++;
     terms = new TermIndex(summary);
+    lineages = new LineageIndex(summary, terms);
     cache.truncateAfter(LogIndex.ZERO);
     memberships.clear();
     memberships.addAll(summary.memberships());

@@ -2,8 +2,10 @@ package io.rejoindb.consensus.log;
 
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.WitnessRecord;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -31,6 +33,15 @@ public final class WitnessLog implements LogView {
   public LogIndex getCommitIndex() {
     WitnessRecord current = state.getCurrent().witnessRecord();
     return current == null ? LogIndex.ZERO : current.commitIndex();
+  }
+
+  /** A majority of the data seats has held the position, so it is as good as committed. */
+  @Override
+  public LogPrefix getCommittedPrefix() {
+    WitnessRecord current = state.getCurrent().witnessRecord();
+    Lineage lineage = current == null ? null : current.lineage();
+    LogPosition position = getLastPosition();
+    return new LogPrefix(position, lineage == null ? Lineage.createUnknown(position) : lineage);
   }
 
   @Override
@@ -68,7 +79,8 @@ public final class WitnessLog implements LogView {
       committed = offered;
     }
     LogIndex commitIndex = getCommitIndex().max(update.commitIndex().min(position.index()));
-    state.saveWitnessRecord(new WitnessRecord(position, membership, commitIndex, committed));
+    state.saveWitnessRecord(
+        new WitnessRecord(position, membership, commitIndex, committed, update.lineage()));
   }
 
   private static LogPosition getPosition(DurableState source) {

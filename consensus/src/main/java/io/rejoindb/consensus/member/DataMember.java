@@ -25,6 +25,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.recovery.Assessor;
 import io.rejoindb.consensus.recovery.Coordinator;
+import io.rejoindb.consensus.recovery.DivergenceMonitor;
 import io.rejoindb.consensus.recovery.ForcedRecovery;
 import io.rejoindb.consensus.recovery.ObserverReports;
 import io.rejoindb.consensus.recovery.SourceVerification;
@@ -67,6 +68,7 @@ public final class DataMember implements MemberBehavior {
   private final PeerProber prober;
   private final PeerLogReader peerLogs;
   private final LeaderHealth leaderHealth;
+  private final DivergenceMonitor divergenceMonitor;
   private boolean warm;
 
   DataMember(
@@ -172,6 +174,14 @@ public final class DataMember implements MemberBehavior {
     peerLogs = new PeerLogReader(state, timers, shared.peers(), shared.messenger(), log);
     entryStream = new EntryStream(timers, log, leadership, peerLogs);
     observerSync = new ObserverSync(timers, shared.ports().watermarks(), log, leadership);
+    divergenceMonitor =
+        new DivergenceMonitor(
+            state,
+            shared.peers(),
+            shared.leaderContact(),
+            shared.events(),
+            shared.ports().watermarks(),
+            log);
     activation = new PlanActivation(state, shared.events(), log);
   }
 
@@ -195,6 +205,7 @@ public final class DataMember implements MemberBehavior {
 
   @Override
   public void onReport(Peer sender, Report report) {
+    divergenceMonitor.checkReport(sender, report);
     campaign.onReport(sender, report);
     activation.onReport(report);
   }
@@ -236,6 +247,7 @@ public final class DataMember implements MemberBehavior {
       campaign.requestHandover();
     }
     campaign.tick();
+    divergenceMonitor.tick();
     coordinator.tick();
     leadership.tick();
     leadership.abandonStalledQuorum(coordinator::canRecover);

@@ -81,6 +81,9 @@ public final class MessageRouter {
   }
 
   private void routeMessage(Peer sender, Envelope envelope) {
+    if (state.findDivergence() != null) {
+      return;
+    }
     switch (envelope.message()) {
       case Message.Prepare prepare -> {
         if (state.getHistory() == null || isOwnHistory(envelope)) {

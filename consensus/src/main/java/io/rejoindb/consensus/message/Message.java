@@ -2,6 +2,7 @@ package io.rejoindb.consensus.message;
 
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Latencies;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -69,13 +70,15 @@ public sealed interface Message {
    * A witness's counterpart of {@link Append}. A membership is null if the witness has it already.
    *
    * @param position of the leader's term and held by a majority of the data voters; null if none is
+   * @param lineage see {@link io.rejoindb.consensus.model.WitnessRecord}
    */
   record WitnessUpdate(
       @Nullable LogPosition position,
       @Nullable MembershipEntry membership,
       LogIndex commitIndex,
       @Nullable MembershipEntry committedMembership,
-      long readRound)
+      long readRound,
+      @Nullable Lineage lineage)
       implements Message {}
 
   /**

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param votedFor the candidate or coordinator that has this member's vote in {@code term}
  * @param plan a bootstrap plan whose first entry may not be in the log yet
  * @param witnessRecord null except on a witness
+ * @param divergence why the group has stopped; in effect only while {@code history} is the one that
+ *     it names
+ * @param witnessPosition a position after this log because of which a recovery was refused
  */
 public record DurableState(
     @Nullable History history,
@@ -19,9 +22,11 @@ public record DurableState(
     Term term,
     @Nullable GenerationId votedFor,
     @Nullable BootstrapPlan plan,
-    @Nullable WitnessRecord witnessRecord) {
+    @Nullable WitnessRecord witnessRecord,
+    @Nullable Divergence divergence,
+    @Nullable WitnessPosition witnessPosition) {
   public static final DurableState EMPTY =
-      new DurableState(null, List.of(), Term.ZERO, null, null, null);
+      new DurableState(null, List.of(), Term.ZERO, null, null, null, null, null);
 
   /**
    * Bounds the list in a crash loop. Forgetting a generation can only make a volume non-matching.
@@ -55,22 +60,37 @@ public record DurableState(
   }
 
   public DurableState withGenerations(List<GenerationId> newGenerations) {
-    return new DurableState(history, newGenerations, term, votedFor, plan, witnessRecord);
+    return new DurableState(
+        history, newGenerations, term, votedFor, plan, witnessRecord, divergence, witnessPosition);
   }
 
   public DurableState withHistory(History newHistory) {
-    return new DurableState(newHistory, generations, term, votedFor, plan, witnessRecord);
+    return new DurableState(
+        newHistory, generations, term, votedFor, plan, witnessRecord, divergence, witnessPosition);
   }
 
   public DurableState withVote(Term newTerm, @Nullable GenerationId candidate) {
-    return new DurableState(history, generations, newTerm, candidate, plan, witnessRecord);
+    return new DurableState(
+        history, generations, newTerm, candidate, plan, witnessRecord, divergence, witnessPosition);
   }
 
   public DurableState withPlan(@Nullable BootstrapPlan newPlan) {
-    return new DurableState(history, generations, term, votedFor, newPlan, witnessRecord);
+    return new DurableState(
+        history, generations, term, votedFor, newPlan, witnessRecord, divergence, witnessPosition);
   }
 
   public DurableState withWitnessRecord(WitnessRecord newRecord) {
-    return new DurableState(history, generations, term, votedFor, plan, newRecord);
+    return new DurableState(
+        history, generations, term, votedFor, plan, newRecord, divergence, witnessPosition);
+  }
+
+  public DurableState withDivergence(Divergence newDivergence) {
+    return new DurableState(
+        history, generations, term, votedFor, plan, witnessRecord, newDivergence, witnessPosition);
+  }
+
+  public DurableState withWitnessPosition(@Nullable WitnessPosition newPosition) {
+    return new DurableState(
+        history, generations, term, votedFor, plan, witnessRecord, divergence, newPosition);
   }
 }

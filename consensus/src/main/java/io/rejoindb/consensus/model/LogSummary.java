@@ -10,6 +10,7 @@ import java.util.List;
  * @param lastIndex the index of the last entry, or of {@code base}; at least {@code appliedIndex}
  * @param appliedIndex the last entry that the state machine holds, which is committed
  * @param memberships the membership at {@code appliedIndex}, if any, then every later one
+ * @param lineage the recoveries up to {@code appliedIndex}
  * @param hasStore false if the state machine was deleted to make room for an image
  */
 public record LogSummary(
@@ -18,9 +19,17 @@ public record LogSummary(
     LogIndex lastIndex,
     LogIndex appliedIndex,
     List<MembershipEntry> memberships,
+    Lineage lineage,
     boolean hasStore) {
   public static final LogSummary EMPTY =
-      new LogSummary(LogPosition.ZERO, List.of(), LogIndex.ZERO, LogIndex.ZERO, List.of(), true);
+      new LogSummary(
+          LogPosition.ZERO,
+          List.of(),
+          LogIndex.ZERO,
+          LogIndex.ZERO,
+          List.of(),
+          Lineage.EMPTY,
+          true);
 
   public LogSummary {
     termStarts = List.copyOf(termStarts);
@@ -37,7 +46,7 @@ public record LogSummary(
   }
 
   public LogSummary withoutStore() {
-    return new LogSummary(base, termStarts, lastIndex, appliedIndex, memberships, false);
+    return new LogSummary(base, termStarts, lastIndex, appliedIndex, memberships, lineage, false);
   }
 
   public LogPosition lastPosition() {

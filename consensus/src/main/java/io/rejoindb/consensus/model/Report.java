@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     last had a leader
  * @param witnessPosition the latest position after its own log that it has learned, directly or
  *     from a peer, since it last had a leader
+ * @param committedPrefix what it knows to be committed, abbreviated; null before peer protocol 4
+ * @param divergence set if it has stopped serving {@code history}; never before peer protocol 4
  */
 public record Report(
     MemberKind kind,
@@ -46,7 +48,9 @@ public record Report(
     List<MemberName> addedMembers,
     boolean addressUnconfirmed,
     boolean witnessWaitExpired,
-    @Nullable WitnessPosition witnessPosition) {
+    @Nullable WitnessPosition witnessPosition,
+    @Nullable LogPrefix committedPrefix,
+    @Nullable Divergence divergence) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

@@ -50,4 +50,9 @@ public interface OutsideWatermarks {
    * the same or a higher epoch does not count. {@code onSynced} runs once, within {@code timeout}.
    */
   void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced);
+
+  /** Returns the watermarks that observers have sent so far, also unasked by the core. */
+  default List<Watermark> listKnownWatermarks() {
+    return List.of();
+  }
 }

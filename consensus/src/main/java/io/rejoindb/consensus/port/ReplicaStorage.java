@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.port;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
@@ -46,6 +47,11 @@ public interface ReplicaStorage {
    * its own term may still await their sync.
    */
   void applyEntries(List<LogEntry> entries, Runnable onApplied);
+
+  /** Returns the highest format of any entry that the volume has stored. */
+  default GroupFormat getFormat() {
+    return GroupFormat.INITIAL;
+  }
 
   /** Returns whether the last attempt of a pending apply found the disk full. */
   default boolean isApplyWaitingForSpace() {

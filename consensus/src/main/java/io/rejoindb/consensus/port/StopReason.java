@@ -12,8 +12,8 @@ public enum StopReason {
    */
   HISTORY_REPLACED,
   /**
-   * The volume holds an unrelated history, or committed entries that the group lacks. The host
-   * releases it and starts a new core with {@link VolumeUse#REFUSED}.
+   * The volume holds an unrelated history. The host releases it and starts a new core with {@link
+   * VolumeUse#REFUSED}.
    */
   VOLUME_REFUSED
 }

@@ -64,6 +64,7 @@ public final class Assessor {
     stalledLogTimer = null;
     witnessWait.reset();
     state.setWitnessPosition(null);
+    state.saveWitnessPosition();
   }
 
   /**
@@ -117,6 +118,9 @@ public final class Assessor {
     witnessDelayTimer.setDeadline(lastHeardTime + timing.witnessDelay());
     boolean mayUseWitness = !witnessDelayTimer.isRunning();
     RecoveryObstacle obstacle = RecoveryConditions.findObstacle(evidence, mayUseWitness);
+    if (obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK) {
+      state.saveWitnessPosition();
+    }
     RecoveryObstacle stalledLog = findStalledLogObstacle(evidence);
     if (obstacle == null) {
       obstacle = stalledLog;

@@ -4,6 +4,7 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Divergence;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
@@ -116,6 +117,7 @@ public final class Coordinator {
   }
 
   public void tick() {
+    Divergence divergence = state.findDivergence();
     if (leaderContact.hasLeader()) {
       cancelRound();
       assessor.onLeaderHeard();
@@ -125,6 +127,9 @@ public final class Coordinator {
       retries.resetFailureCount();
     } else if (prepare != null) {
       continuePrepare(prepare);
+    } else if (divergence != null) {
+      setObstacle(
+          new RecoveryObstacle(RecoveryObstacle.Kind.DIVERGED, List.of(), divergence.evidence()));
     } else if (leaderContact.permitsRecovery()) {
       assess();
     }

@@ -82,7 +82,8 @@ final class Evidence {
     return Stream.concat(
             valid.stream(),
             getMembership().seats().stream()
-                .filter(seat -> isDonated(seat) || isOnOtherVolume(seat)).flatMap(seat -> listDonors(seat).stream()))
+                .filter(seat -> isDonated(seat) || isOnOtherVolume(seat))
+                .flatMap(seat -> listDonors(seat).stream()))
         .toList();
   }
 
@@ -211,11 +212,13 @@ final class Evidence {
   boolean isDeclaredLost(Seat seat) {
     Membership membership = getMembership();
     return (!isHeard(seat) || isOnOtherVolume(seat))
- && membership.countSeats(holder -> holdsDeclaration(holder, seat))
+        && membership.countSeats(holder -> holdsDeclaration(holder, seat))
             >= Quorum.getDataMajority(membership)
         && membership.seats().stream()
             .allMatch(holder ->
-                holder.equals(seat) || holder.isWitness() || holder.isAbsent()
+                holder.equals(seat)
+                    || holder.isWitness()
+                    || holder.isAbsent()
                     || !isHeard(holder)
                     || holdsDeclaration(holder, seat));
   }
@@ -235,16 +238,17 @@ final class Evidence {
   }
 
   /**
-   * Returns the data members that run on another volume than their own, which may be intact and hold
-   * an acknowledged write, and which no donor offers and no declaration gives up.
+   * Returns the data members that run on another volume than their own, which may be intact and
+   * hold an acknowledged write, and which no donor offers and no declaration gives up.
    */
   List<MemberName> listMembersWithUnseenVolume() {
-    return listMembers(seat -> isOnOtherVolume(seat) && listDonors(seat).isEmpty() && !isDeclaredLost(seat));
+    return listMembers(
+        seat -> isOnOtherVolume(seat) && listDonors(seat).isEmpty() && !isDeclaredLost(seat));
   }
 
   /**
-   * Returns whether a data member that may have voted runs on an empty or outdated volume. That of a
-   * learner which K has admitted is its own even before it has stored the history.
+   * Returns whether a data member that may have voted runs on an empty or outdated volume. That of
+   * a learner which K has admitted is its own even before it has stored the history.
    */
   private boolean isOnOtherVolume(Seat seat) {
     PeerTable.PeerReport reporter = findReporter(seat);
@@ -258,7 +262,8 @@ final class Evidence {
   /** Returns how many witnesses are voters in K and report from a matching volume. */
   int countMatchingWitnessVoters() {
     return getMembership()
-        .countSeats(seat -> seat.isWitness() && seat.isVoter() && !seat.vacant() && hasMatchingVolume(seat));
+        .countSeats(seat ->
+            seat.isWitness() && seat.isVoter() && !seat.vacant() && hasMatchingVolume(seat));
   }
 
   /** Returns the data members that are declared lost, or run on a volume that does not match. */

@@ -18,7 +18,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from on its own volume.
+ * Keeps the operator's {@code declare-lost} until the member is absent, readmitted or heard from on
+ * its own volume.
  */
 public final class LossDeclarations {
   private final ReplicaState state;
@@ -81,8 +82,8 @@ public final class LossDeclarations {
 
   private boolean isHeard(LossDeclaration declaration) {
     return peers.listRecentReports().stream()
-        .anyMatch(
-            other -> other.name().equals(declaration.name()) && declaration.isRefutedBy(other.report()));
+        .anyMatch(other ->
+            other.name().equals(declaration.name()) && declaration.isRefutedBy(other.report()));
   }
 
   private @Nullable Seat findCommittedSeat(MemberName name) {

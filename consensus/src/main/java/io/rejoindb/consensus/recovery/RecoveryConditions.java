@@ -114,9 +114,9 @@ final class RecoveryConditions {
   }
 
   /**
-   * Returns the wait for volumes that may be intact but attached nowhere, or null. Each witness voter
-   * raises the quorum by one. So a write that no witness has is on one more data volume than a
-   * majority, and the best log has it even if one holder is unseen and a minority is rolled back.
+   * Returns the wait for volumes that may be intact but attached nowhere, or null. Each witness
+   * voter raises the quorum by one. So a write that no witness has is on one more data volume than
+   * a majority, and the best log has it even if one holder is unseen and a minority is rolled back.
    */
   private static @Nullable RecoveryObstacle findUnseenVolumeObstacle(Evidence evidence) {
     List<MemberName> unseen = evidence.listMembersWithUnseenVolume();
@@ -126,7 +126,8 @@ final class RecoveryConditions {
         : new RecoveryObstacle(
             RecoveryObstacle.Kind.WAITING_FOR_VOLUMES,
             unseen,
-            unseen + " run on empty or outdated volumes, and their own may hold acknowledged writes that no other volume has");
+            unseen
+                + " run on empty or outdated volumes, and their own may hold acknowledged writes that no other volume has");
   }
 
   /**

@@ -121,7 +121,9 @@ public final class Announcer {
         addedMembers.listNames(),
         state.getReachability() != Reachability.REACHABLE,
         state.isWitnessWaitExpired(),
-        state.getWitnessPosition());
+        state.getWitnessPosition(),
+        log.getCommittedPrefix().abbreviate(),
+        state.findDivergence());
   }
 
   /**

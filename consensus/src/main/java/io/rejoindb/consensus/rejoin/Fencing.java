@@ -145,7 +145,9 @@ public final class Fencing {
         supersession.committed()
             || (leaderContact.permitsRecovery()
                 && !log.getLastPosition().isAfter(supersession.lastPosition()));
-    if (binding && admissionState.isSupersededBy(supersession.membership())) {
+    if (binding
+        && state.findDivergence() == null
+        && admissionState.isSupersededBy(supersession.membership())) {
       admissionState.stopAsSuperseded(supersession.membership());
     }
   }
@@ -161,7 +163,10 @@ public final class Fencing {
 
   private void sendSupersession(Peer peer, Report report) {
     MembershipEntry committed = log.findCommittedMembership();
-    if (committed != null && committed.supersedes(peer.name(), report.admission())) {
+    // The memberships of diverged logs cannot be compared.
+    if (committed != null
+        && state.findDivergence() == null
+        && committed.supersedes(peer.name(), report.admission())) {
       messenger.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
     }
   }

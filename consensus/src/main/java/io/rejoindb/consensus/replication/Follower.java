@@ -8,7 +8,6 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.ReplicaState;
 import java.util.List;
@@ -97,9 +96,8 @@ public final class Follower {
       return false;
     }
     if (append.commitIndex().isAtLeast(own.index())) {
-      events.stopCore(
-          StopReason.VOLUME_REFUSED,
-          "the volume has committed entry " + own + ", but the leader has committed " + position);
+      events.stopGroup(
+          "a volume has the committed entry " + own + ", but the leader has committed " + position);
     }
     return true;
   }

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
@@ -18,7 +19,6 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.consensus.port.StagedImage;
-import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -129,11 +129,8 @@ public final class ImageFetcher {
     source = null;
     timers.requestTick();
     switch (result) {
-      case StagedImage image
-          when image.conflictsWithStore()
-              && acceptsImageOf(image.historyId())
-              && leaderContact.hasLeader() ->
-          refuseVolume(image);
+      case StagedImage image when acceptsImageOf(image.historyId()) && divergesFromLog(image) ->
+          stopGroup(peer, image);
       case StagedImage image when isInstallable(image, includeLog) ->
           installImage(peer, image, includeLog);
       case FetchResult.NoSpace shortage -> onNoSpace(shortage);
@@ -149,10 +146,13 @@ public final class ImageFetcher {
   /**
    * A log that lacks a committed entry can neither win an election nor be the best in a recovery,
    * and a majority of the data members holds all that it has committed. So its store may go. The
-   * log stays, because its position and memberships can still keep an older log from recovering.
+   * log stays, because its position and memberships can still keep an older log from recovering. No
+   * image can be compared with this log yet, so it takes a leader, which has compared this
+   * process's report with its own log.
    */
   private void onNoSpace(FetchResult.NoSpace shortage) {
     if (shortage.fitsOnlyWithoutStore()
+        && leaderContact.hasLeader()
         && acceptsImageOf(shortage.historyId())
         && isMissingFromLog(shortage.appliedPosition())) {
       events.emitEvent(ReplicaEvent.Kind.STORE_DISCARDED, shortage.describeShortage());
@@ -167,15 +167,19 @@ public final class ImageFetcher {
   }
 
   /** The fault bound was exceeded, and this volume may be the only copy of acknowledged writes. */
-  private void refuseVolume(StagedImage image) {
+  private void stopGroup(Peer peer, StagedImage image) {
     storage.discardImage();
-    events.stopCore(
-        StopReason.VOLUME_REFUSED,
-        "the volume has committed entries up to "
-            + log.getCommitPosition()
-            + ", some of which the snapshot at "
-            + image.log().lastPosition()
-            + " lacks");
+    events.stopGroup(
+        "the volume of %s has the committed position %s, from which the snapshot of %s at %s diverges"
+            .formatted(
+                state.getName(), log.getCommitPosition(), peer.name(), image.log().lastPosition()));
+  }
+
+  private boolean divergesFromLog(StagedImage image) {
+    LogSummary summary = image.log();
+    LogPosition applied =
+        Objects.requireNonNull(new TermIndex(summary).findPosition(summary.appliedIndex()));
+    return new LogPrefix(applied, summary.lineage()).divergesFrom(log.getCommittedPrefix());
   }
 
   private void installImage(Peer peer, StagedImage image, boolean includeLog) {
@@ -210,7 +214,7 @@ public final class ImageFetcher {
 
   private boolean mayHaveLaterRecovery(StagedImage image) {
     Term committedTerm = log.getCommitPosition().term();
-    return image.maxRecoveryTerm().isAfter(committedTerm)
+    return image.log().lineage().maxRecoveryTerm().isAfter(committedTerm)
         || image.log().termStarts().stream().anyMatch(start -> start.term().isAfter(committedTerm));
   }
 
@@ -238,7 +242,10 @@ public final class ImageFetcher {
 
   private boolean acceptsImageOf(HistoryId historyId) {
     History history = state.getHistory();
-    return history != null && history.id().equals(historyId) && !state.isLeader();
+    return history != null
+        && history.id().equals(historyId)
+        && !state.isLeader()
+        && state.findDivergence() == null;
   }
 
   private boolean isMissingFromLog(LogPosition committed) {
@@ -246,7 +253,7 @@ public final class ImageFetcher {
   }
 
   private boolean isInstallable(StagedImage image, boolean includeLog) {
-    if (!acceptsImageOf(image.historyId()) || image.conflictsWithStore()) {
+    if (!acceptsImageOf(image.historyId())) {
       return false;
     }
     LogPosition last = image.log().lastPosition();

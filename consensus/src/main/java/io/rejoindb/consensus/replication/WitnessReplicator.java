@@ -2,6 +2,7 @@ package io.rejoindb.consensus.replication;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Membership;
@@ -92,7 +93,8 @@ public final class WitnessReplicator {
     MembershipEntry membership = log.findMembershipAt(held.index());
     if (membership == null || !held.term().equals(state.getTerm())) {
       messenger.send(
-          witness.getPeer(), new Message.WitnessUpdate(null, null, LogIndex.ZERO, null, readRound));
+          witness.getPeer(),
+          new Message.WitnessUpdate(null, null, LogIndex.ZERO, null, readRound, null));
       return;
     }
     MembershipEntry committed = log.findCommittedMembership();
@@ -106,6 +108,10 @@ public final class WitnessReplicator {
             holdsMembership ? null : membership,
             log.getCommitIndex(),
             holdsCommitted ? null : committed,
-            readRound));
+            readRound,
+            // An earlier build cannot open a witness volume that has stored a lineage.
+            log.hasFormat(GroupFormat.V6)
+                ? log.getPrefix(held.index()).abbreviate().lineage()
+                : null));
   }
 }

@@ -28,6 +28,14 @@ public final class EventEmitter {
     listener.onEvent(event);
   }
 
+  /** Stops serving the history, and so has the other members stop, until a forced recovery. */
+  public void stopGroup(String evidence) {
+    if (state.findDivergence() == null) {
+      state.saveDivergence(evidence);
+      emitEvent(ReplicaEvent.Kind.DIVERGED, evidence);
+    }
+  }
+
   /** Stops the core, and tells the host why, unless it has stopped already. */
   public void stopCore(StopReason reason, String detail) {
     if (!state.isStopped()) {

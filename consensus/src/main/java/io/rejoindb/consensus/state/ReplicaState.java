@@ -3,6 +3,7 @@ package io.rejoindb.consensus.state;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.consensus.model.BootstrapPlan;
+import io.rejoindb.consensus.model.Divergence;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
@@ -18,6 +19,7 @@ import io.rejoindb.consensus.port.ReplicaStorage;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -69,6 +71,7 @@ public final class ReplicaState {
     this.current =
         ownsVolume() ? foundState : foundState.withNewGeneration(GenerationId.draw(random));
     this.durable = current;
+    this.witnessPosition = foundState.witnessPosition();
     openedGenerations.add(getGeneration());
   }
 
@@ -104,6 +107,24 @@ public final class ReplicaState {
 
   public @Nullable History getHistory() {
     return forcedHistory != null ? forcedHistory : current.history();
+  }
+
+  /** Returns why the group has stopped in this process's history, or null. */
+  public @Nullable Divergence findDivergence() {
+    Divergence divergence = current.divergence();
+    History history = getHistory();
+    return divergence != null && history != null && divergence.historyId().equals(history.id())
+        ? divergence
+        : null;
+  }
+
+  /** Ends this process's part in elections, replication and recoveries of its history, for good. */
+  void saveDivergence(String evidence) {
+    saveState(
+        current.withDivergence(
+            new Divergence(Objects.requireNonNull(getHistory()).id(), evidence)));
+    becomeFollower("the committed logs diverge");
+    leaderContact.clearLeader();
   }
 
   /** Returns whether this process runs a forced recovery, whose history may not be saved yet. */
@@ -246,6 +267,13 @@ public final class ReplicaState {
 
   public void setWitnessPosition(@Nullable WitnessPosition position) {
     witnessPosition = position;
+  }
+
+  /** Saves {@link #getWitnessPosition}, so that it outlasts a restart of the whole group. */
+  public void saveWitnessPosition() {
+    if (!Objects.equals(witnessPosition, current.witnessPosition())) {
+      saveState(current.withWitnessPosition(witnessPosition));
+    }
   }
 
   public Reachability getReachability() {

@@ -15,7 +15,9 @@ public record RecoveryObstacle(Kind kind, List<MemberName> members, String detai
     NO_MEMBERSHIP,
     /** {@code members} may hold acknowledged writes. Start them, or declare them lost. */
     WAITING_FOR_MEMBERS,
-    /** {@code members} run on empty or outdated volumes. Attach their own, or declare those lost. */
+    /**
+     * {@code members} run on empty or outdated volumes. Attach their own, or declare those lost.
+     */
     WAITING_FOR_VOLUMES,
     /** The volumes of {@code members} do not match. Restore them, or force recovery. */
     TOO_FEW_MATCHING_VOLUMES,
@@ -25,6 +27,8 @@ public record RecoveryObstacle(Kind kind, List<MemberName> members, String detai
     WAITING_FOR_OBSERVERS,
     /** The best log is behind a watermark or a witness. Restore the volumes, or force recovery. */
     BEHIND_WATERMARK,
+    /** The group has committed two different logs. Choose one, and force recovery. */
+    DIVERGED,
     /** {@code members} hold another history of this group. */
     OTHER_HISTORY,
     /** One of {@code members} has the better claim to coordinate, or hears from a leader. */

@@ -46,12 +46,14 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     RECOVERY_MEMBERSHIP_APPENDED,
     RECOVERY_USED_PLACEHOLDER,
     RECOVERY_USED_WITNESS,
-RECOVERY_SKIPPED_VOLUME,
+    RECOVERY_SKIPPED_VOLUME,
     RECOVERY_USED_DECLARATION,
     RECOVERY_USED_DONOR,
     LOG_COPY_STARTED,
     LOG_COPY_INSTALLED,
     DECLARED_LOST,
+    /** This process has proof that the group lost committed entries, and stops the group. */
+    DIVERGED,
     FORCED_RECOVERY,
     /** A stall barrier has begun. The name is part of the event log format. */
     PROCESS_STALLED,

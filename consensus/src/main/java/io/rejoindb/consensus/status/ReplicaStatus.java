@@ -1,8 +1,10 @@
 package io.rejoindb.consensus.status;
 
 import io.rejoindb.consensus.model.LeaderHint;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Watermark;
@@ -34,7 +36,14 @@ public record ReplicaStatus(
    * Returns the commit position with its history, or null unless that is known to have committed.
    */
   public @Nullable Watermark findWatermark() {
+    LogPrefix committed = report.committedPrefix();
+    Lineage lineage =
+        committed != null && committed.position().equals(commitPosition)
+            ? committed.lineage()
+            : Lineage.createUnknown(commitPosition);
     return Watermark.createInHistory(
-        report.history(), commitPosition, report.has(Report.Flag.PROVEN) && !report.forcing());
+        report.history(),
+        new LogPrefix(commitPosition, lineage),
+        report.has(Report.Flag.PROVEN) && !report.forcing());
   }
 }

@@ -218,6 +218,8 @@ class RecoveryConditionsTest {
             List.of(),
             false,
             false,
+            null,
+            null,
             null));
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.server.core;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -16,6 +17,11 @@ record ObserverEvents(OutsideWatermarks observers, Executor core) implements Out
   @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
     observers.syncWatermark(watermark, timeout, wrapCallback(onSynced));
+  }
+
+  @Override
+  public List<Watermark> listKnownWatermarks() {
+    return observers.listKnownWatermarks();
   }
 
   private Consumer<Answers> wrapCallback(Consumer<Answers> callback) {

@@ -205,6 +205,11 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public GroupFormat getFormat() {
+    return volume.getFormat();
+  }
+
+  @Override
   public void markCommitted(LogIndex commitIndex) {
     volume.getInstaller().markCommitted(commitIndex);
   }

@@ -110,6 +110,8 @@ public final class Workload implements Observer {
   public void onWriteAcknowledged(CoreHost core, ClientRequest write, LogPosition position) {
     if (random.drawChance(0.2)) {
       cluster.getWatermarks().recordPosition(write.getSession().history(), position);
+    } else if (random.drawChance(0.05)) {
+      loop.schedule(0, cluster::recordPublishedWatermarks);
     }
   }
 

@@ -1,12 +1,11 @@
 package io.rejoindb.simulation.control;
 
-import java.util.stream.Stream;
-import io.rejoindb.consensus.model.MemberName;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LossDeclaration;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The administrative commands, sent to the cores as the command line sends them. */
@@ -72,13 +72,18 @@ public final class Operator {
   /** Declares each volume lost for which a recovery waits, and returns whether there was any. */
   public boolean declareAwaitedVolumesLost() {
     List<MemberName> names =
-        streamObstacles(RecoveryObstacle.Kind.WAITING_FOR_VOLUMES).flatMap(obstacle -> obstacle.members().stream()).toList();
+        streamObstacles(RecoveryObstacle.Kind.WAITING_FOR_VOLUMES)
+            .flatMap(obstacle -> obstacle.members().stream())
+            .toList();
     if (names.isEmpty()) {
       return false;
     }
-    // A declaration reaches only the process at a member's address, and every reporter must hold it.
+    // A declaration reaches only the process at a member's address, and every reporter must hold
+    // it.
     cluster.listProcesses().stream()
-        .filter(process -> scheduler.isMember(process.getMember()) && process != scheduler.getProcess(process.getMember()))
+        .filter(process ->
+            scheduler.isMember(process.getMember())
+                && process != scheduler.getProcess(process.getMember()))
         .toList()
         .forEach(duplicate -> duplicate.crash(ExitCause.KILLED));
     scheduler.listMembers().stream()
@@ -187,7 +192,8 @@ public final class Operator {
     return best != null
         && cluster.getWatermarks().listWatermarks().stream()
             .anyMatch(watermark -> watermark.epoch() > best.epoch())
-        && reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK);
+        && (reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK)
+            || reportsObstacle(RecoveryObstacle.Kind.DIVERGED));
   }
 
   /**

@@ -78,7 +78,8 @@ final class CompoundFaults {
         supervisor.ensureRunning(member);
       } else if (!member.isWitness() && random.drawChance(0.3) && context.permitsDamage(member)) {
         supervisor.start(member, cluster.createVolume());
-      } else if (swapsVolumes && member.equals(scheduler.getProcess(member).getVolume().getOwner())) {
+      } else if (swapsVolumes
+          && member.equals(scheduler.getProcess(member).getVolume().getOwner())) {
         swapped.add(scheduler.getProcess(member));
       } else {
         supervisor.suspendRestarts(member, context.drawLongDuration());

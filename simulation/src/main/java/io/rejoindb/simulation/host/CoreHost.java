@@ -287,6 +287,13 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
     askObservers(timeout, () -> cluster.getWatermarks().answerSync(watermark), onSynced);
   }
 
+  @Override
+  public List<Watermark> listKnownWatermarks() {
+    return cluster.getSettings().watermarkTimeoutProbability() == 1
+        ? List.of()
+        : cluster.getWatermarks().answerFetch().watermarks();
+  }
+
   private void askObservers(
       Duration timeout, Supplier<Answers> request, Consumer<Answers> callback) {
     double timeoutProbability = cluster.getSettings().watermarkTimeoutProbability();

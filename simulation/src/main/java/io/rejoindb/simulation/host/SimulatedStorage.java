@@ -3,6 +3,7 @@ package io.rejoindb.simulation.host;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
@@ -233,6 +234,11 @@ public final class SimulatedStorage implements ReplicaStorage {
     } catch (DiskFullException | ImageUnavailableException _) {
       return false;
     }
+  }
+
+  @Override
+  public GroupFormat getFormat() {
+    return getVolume().getFormat();
   }
 
   @Override

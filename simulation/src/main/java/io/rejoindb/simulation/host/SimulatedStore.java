@@ -11,7 +11,6 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.DiskFile;
-import io.rejoindb.storage.state.AppliedRecovery;
 import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.storage.state.StateStore;
 import io.rejoindb.store.RowKey;
@@ -36,8 +35,7 @@ final class SimulatedStore implements StateStore {
   private record Contents(AppliedState applied, Map<RowKey, byte[]> rows) {
     static void write(Encoder out, Contents contents) {
       AppliedState.write(out, contents.applied);
-      ValueCodec.writeTerm(out, contents.applied.maxRecoveryTerm());
-      out.writeList(contents.applied.recoveries(), AppliedRecovery::write);
+      ValueCodec.writeLineage(out, contents.applied.lineage());
       out.writeInt(contents.rows.size());
       contents.rows.forEach((key, value) -> {
         out.writeBytes(key.bytes());
@@ -48,10 +46,7 @@ final class SimulatedStore implements StateStore {
     static Contents read(Decoder in) {
       Contents contents =
           new Contents(
-              AppliedState.read(in)
-                  .withMaxRecoveryTerm(ValueCodec.readTerm(in))
-                  .withRecoveries(in.readList(AppliedRecovery::read)),
-              new TreeMap<>());
+              AppliedState.read(in).withLineage(ValueCodec.readLineage(in)), new TreeMap<>());
       for (int count = in.readInt(); count > 0; count--) {
         contents.rows.put(new RowKey(in.readBytes()), in.readBytes());
       }

@@ -1,20 +1,22 @@
 package io.rejoindb.simulation.host;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
-import java.util.LinkedHashMap;
+import io.rejoindb.topology.GroupWatermark;
+import io.rejoindb.topology.WatermarkTable;
 import java.util.List;
-import java.util.Map;
 
 /** Stands for the observers in other groups, which remember this group's committed positions. */
 public final class WatermarkRegistry {
   static final Answers NO_QUORUM = new Answers(List.of(), List.of(new MemberName("observer")));
 
-  private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
+  private static final GroupId GROUP = new GroupId(0);
+
+  private final WatermarkTable watermarks = new WatermarkTable();
 
   private boolean reachable = true;
 
@@ -34,7 +36,7 @@ public final class WatermarkRegistry {
     }
     recordWatermark(watermark);
     boolean hasCompetitor =
-        watermarks.values().stream()
+        listWatermarks().stream()
             .anyMatch(other ->
                 other.epoch() >= watermark.epoch()
                     && !other.historyId().equals(watermark.historyId()));
@@ -45,14 +47,11 @@ public final class WatermarkRegistry {
     recordWatermark(new Watermark(history.id(), history.epoch(), position));
   }
 
-  void recordWatermark(Watermark watermark) {
-    watermarks.merge(
-        watermark.historyId(),
-        watermark,
-        (known, offered) -> offered.position().isAfter(known.position()) ? offered : known);
+  public void recordWatermark(Watermark watermark) {
+    watermarks.raiseAll(List.of(new GroupWatermark(GROUP, watermark)));
   }
 
   public List<Watermark> listWatermarks() {
-    return List.copyOf(watermarks.values());
+    return watermarks.listWatermarks(GROUP);
   }
 }

@@ -52,6 +52,7 @@ public record Checkers(
       cluster.addObserver(new PromisesAreDurable());
       cluster.addObserver(new AbandonedHistoriesReplaceNothing(dataSeatCount));
       cluster.addObserver(new CrashesCorruptNothing());
+      cluster.addObserver(new HealthyGroupsNeverStop(faultBound, cluster.getWatermarks()));
       cluster.addObserver(provenReplicas);
       committedLog.addListener(provenReplicas);
       committedLog.addListener(new MembershipMovesOneStep());

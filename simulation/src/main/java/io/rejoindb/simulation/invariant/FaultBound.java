@@ -1,15 +1,13 @@
 package io.rejoindb.simulation.invariant;
 
-import io.rejoindb.consensus.model.LossDeclaration;
-import io.rejoindb.consensus.model.Report;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -25,7 +23,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
  * recovery appends its membership while a majority is damaged. That recovery must see through a
- * volume that does not match, so such a member counts only if it is declared lost, and the witnesses count in its place.
+ * volume that does not match, so such a member counts only if it is declared lost, and the
+ * witnesses count in its place.
  */
 public final class FaultBound implements Observer, CommittedLog.Listener {
   private final Map<MemberName, Member> declaredMembers = new HashMap<>();
@@ -131,8 +132,12 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     excessTolerated = true;
   }
 
+  boolean isExcessTolerated() {
+    return excessTolerated;
+  }
+
   public void recordDeclaration(Member member, LossDeclaration declaration) {
-heldDeclarations.recordDeclaration(declaration);
+    heldDeclarations.recordDeclaration(declaration);
     declaredMembers.put(member.name(), member);
     markNewDamage(member);
   }
@@ -288,18 +293,25 @@ heldDeclarations.recordDeclaration(declaration);
   }
 
   private int countDamagedInRecovery(CoreHost coordinator, int countedSeatCount) {
-    List<Seat> previousSeats = Objects.requireNonNull(coordinator.getStatus().membership()).membership().seats();
+    List<Seat> previousSeats =
+        Objects.requireNonNull(coordinator.getStatus().membership()).membership().seats();
     int excusedCount =
-        (int) IntStream.range(0, dataSeatCount)
-            .filter(index -> seats.get(index).isDamaged() && hasOnlyOtherVolumes(coordinator, previousSeats.get(index)))
-            .count();
+        (int)
+            IntStream.range(0, dataSeatCount)
+                .filter(index ->
+                    seats.get(index).isDamaged()
+                        && hasOnlyOtherVolumes(coordinator, previousSeats.get(index)))
+                .count();
     return Math.min(countDamaged(countedSeatCount), countDamaged(seats.size()) - excusedCount);
   }
 
   /** Returns whether the recovery saw no matching volume for {@code seat}, and needed one. */
   private boolean hasOnlyOtherVolumes(CoreHost coordinator, Seat seat) {
     List<Report> reports =
-        promises.getReports(coordinator.getIdentity().self(), coordinator.getStatus().report().term()).entrySet().stream()
+        promises
+            .getReports(coordinator.getIdentity().self(), coordinator.getStatus().report().term())
+            .entrySet()
+            .stream()
             .filter(entry -> entry.getKey().name().equals(seat.name()))
             .map(Map.Entry::getValue)
             .toList();

@@ -1,11 +1,9 @@
 package io.rejoindb.simulation.invariant;
 
-import java.util.HashMap;
-import io.rejoindb.consensus.model.GenerationId;
-import java.util.Map;
-import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
@@ -13,13 +11,16 @@ import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The loss declarations that each core is entitled to hold: those that the operator gave it, until
- * it hears the member, admitted or on the declared volume, or promises to a coordinator without one. Messages decide that, not the
- * core's own table, so a core that keeps a declaration too long is not excused.
+ * it hears the member, admitted or on the declared volume, or promises to a coordinator without
+ * one. Messages decide that, not the core's own table, so a core that keeps a declaration too long
+ * is not excused.
  */
 final class HeldDeclarations implements Observer {
   private record Declaration(Peer holder, MemberName name) {}
@@ -65,6 +66,7 @@ final class HeldDeclarations implements Observer {
     GenerationId declared = declaredGenerations.get(name);
     return report.volumeUse() == VolumeUse.OWN
         && !report.has(Report.Flag.STALLED)
-        && (report.admission() != null || (declared != null && report.generations().contains(declared)));
+        && (report.admission() != null
+            || (declared != null && report.generations().contains(declared)));
   }
 }

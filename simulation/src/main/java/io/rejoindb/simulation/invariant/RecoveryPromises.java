@@ -1,20 +1,18 @@
 package io.rejoindb.simulation.invariant;
 
-import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Which cores each recovery prepared. Coordinators that do not hear each other can share a term.
@@ -22,10 +20,7 @@ import java.util.Set;
 final class RecoveryPromises implements Observer {
   private record Recovery(Peer coordinator, Term term) {}
 
-
-
-  
-private final Map<Recovery, Map<Peer, Report>> reports = new HashMap<>();
+  private final Map<Recovery, Map<Peer, Report>> reports = new HashMap<>();
   private final Map<MembershipEntry, Peer> authors = new HashMap<>();
 
   /** Returns whether {@code core} sent a promise to the recovery that wrote {@code entry}. */
@@ -43,7 +38,9 @@ private final Map<Recovery, Map<Peer, Report>> reports = new HashMap<>();
   @Override
   public void onMessageSent(CoreHost core, Peer recipient, Envelope envelope) {
     if (envelope.message() instanceof Message.Promise promise) {
-      reports.computeIfAbsent(new Recovery(recipient, envelope.term()), _ -> new HashMap<>()).put(core.getIdentity().self(), promise.report());
+      reports
+          .computeIfAbsent(new Recovery(recipient, envelope.term()), _ -> new HashMap<>())
+          .put(core.getIdentity().self(), promise.report());
     }
   }
 

@@ -108,7 +108,10 @@ public final class SeededRun {
     return verdict;
   }
 
-  /** The operator acts only beyond the fault bound, on what a forced recovery left behind, or on a volume that no witness can vouch for. */
+  /**
+   * The operator acts only beyond the fault bound, on what a forced recovery left behind, or on a
+   * volume that no witness can vouch for.
+   */
   static Verdict waitForConvergence(Group group) {
     Environment environment = group.environment();
     Convergence convergence = new Convergence(group);

@@ -1,11 +1,12 @@
 package io.rejoindb.simulation.scenario;
 
-import io.rejoindb.simulation.host.SimulatedVolume;
-import io.rejoindb.simulation.host.Member;
-import java.util.Map;
-import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.SimulatedVolume;
+import java.util.Map;
+
 /** Traces in which a member starts on an empty volume while its own is intact and detached. */
 final class EmptyVolumeScenarios {
   private EmptyVolumeScenarios() {}
@@ -24,8 +25,8 @@ final class EmptyVolumeScenarios {
   }
 
   /**
-   * A write is on A, B, C and D, and the witness has not heard of it. A and B start empty, and C and
-   * D come back rolled back.
+   * A write is on A, B, C and D, and the witness has not heard of it. A and B start empty, and C
+   * and D come back rolled back.
    */
   static void startTwoEmptyBesideOneWitness(Script script) {
     var backups = script.copyVolumes("CD");
@@ -49,14 +50,17 @@ final class EmptyVolumeScenarios {
     script.requireWrite();
   }
 
-  /** Two volumes are destroyed in a power cut. The witness vouches for one, the operator for the other. */
+  /**
+   * Two volumes are destroyed in a power cut. The witness vouches for one, the operator for the
+   * other.
+   */
   static void declareEmptyMemberLost(Script script) {
     script.cutPower("ABCDEW");
     script.startEmpty("AB");
     script.restart("CDEW");
     script.requireRefusal();
-script.declareLost("A");
-script.requireWrite();
+    script.declareLost("A");
+    script.requireWrite();
   }
 
   private static void requireWaitUntilAttached(

@@ -198,7 +198,9 @@ final class ForcedRecoveryScenarios {
     checkNoDataIsSetAside(script);
   }
 
-  /** C is rolled back to the replaced history in a power cut, and sets that data aside by itself. */
+  /**
+   * C is rolled back to the replaced history in a power cut, and sets that data aside by itself.
+   */
   static void rollBackToReplacedHistory(Script script) {
     var backup = script.copyVolumes("C");
     script.cutPower("ABC");

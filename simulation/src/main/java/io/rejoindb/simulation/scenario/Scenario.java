@@ -60,10 +60,13 @@ public enum Scenario {
   RECOVER_BEFORE_OTHER_GROUPS(3, 0, ObserverScenarios::recoverBeforeOtherGroups),
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),
-START_EMPTY_BESIDE_ABSENT_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideAbsentWitness),
-START_TWO_EMPTY_BESIDE_ONE_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
-START_EMPTY_BESIDE_WITNESS_VOTER(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
-DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),
+  START_EMPTY_BESIDE_ABSENT_WITNESS(
+      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideAbsentWitness),
+  START_TWO_EMPTY_BESIDE_ONE_WITNESS(
+      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
+  START_EMPTY_BESIDE_WITNESS_VOTER(
+      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
+  DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
   PAUSE_DUPLICATES_IN_TURN(3, 0, RecoveryScenarios::pauseDuplicatesInTurn),
   ABANDON_HISTORY_OF_MAJORITY(

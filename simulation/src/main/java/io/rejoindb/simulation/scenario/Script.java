@@ -4,6 +4,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -89,6 +90,19 @@ public final class Script {
   /** Starts each member on the volume of its last process. */
   public void restart(String names) {
     listProcesses(names).forEach(process -> start(process.getMember(), process.getVolume()));
+  }
+
+  /** Cuts the power of {@code names}, restarts them, and requires all voters to return. */
+  void restartAndRecover(String names) {
+    cutPower(names);
+    restart(names);
+    requireConvergence();
+  }
+
+  void activateLatestFormat() {
+    group.cluster().listServingCores().getFirst().proposeFormat(GroupFormat.LATEST);
+    requireWrite();
+    settle();
   }
 
   void startEmpty(String names) {
@@ -265,13 +279,9 @@ public final class Script {
     loop.runFor(SETTLING_TIME);
   }
 
-  /** Tells the other groups the leader's commit position. */
+  /** Tells the observers the commit position of each member. */
   void recordWatermark() {
-    var leader = group.cluster().listServingCores().getFirst().getStatus();
-    group
-        .cluster()
-        .getWatermarks()
-        .recordPosition(Objects.requireNonNull(leader.report().history()), leader.commitPosition());
+    group.cluster().recordPublishedWatermarks();
   }
 
   void setObserversReachable(boolean reachable) {

@@ -61,9 +61,9 @@ final class WitnessScenarios {
     script.startEmpty(emptyNames);
     script.restart("ABCDEW".replace(emptyNames, ""));
     if (emptyNames.length() > 1) {
-script.declareAwaitedVolumesLost();
+      script.declareAwaitedVolumesLost();
     }
-script.requireWrite();
+    script.requireWrite();
   }
 
   /**

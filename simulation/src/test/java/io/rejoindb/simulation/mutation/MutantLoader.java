@@ -25,13 +25,21 @@ final class MutantLoader extends ClassLoader {
   }
 
   /** Compiles the mutant into {@code classDirectory}, and returns its {@link MutantRunner}. */
-  @SuppressWarnings("unchecked") // Only types of the JDK are shared with the other loader.
   static BiFunction<String, Long, String> loadRunner(List<Patch> patches, Path classDirectory)
+      throws IOException, ReflectiveOperationException {
+    return loadRunner(patches, classDirectory, MutantRunner.class);
+  }
+
+  @SuppressWarnings("unchecked") // Only types of the JDK are shared with the other loader.
+  static BiFunction<String, Long, String> loadRunner(
+      List<Patch> patches,
+      Path classDirectory,
+      Class<? extends BiFunction<String, Long, String>> runnerClass)
       throws IOException, ReflectiveOperationException {
     compilePatches(patches, classDirectory);
     return (BiFunction<String, Long, String>)
         new MutantLoader(classDirectory)
-            .loadClass(MutantRunner.class.getName())
+            .loadClass(runnerClass.getName())
             .getConstructor()
             .newInstance();
   }

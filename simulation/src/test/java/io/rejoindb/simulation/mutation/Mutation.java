@@ -42,13 +42,16 @@ enum Mutation {
       new Patch("ReplicaState", ".withNewGeneration(generation)", "")),
   SUPERSEDED_PROCESS_REPORTS(
       Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
-      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes("), countOtherVolumesAsHeard()),
+      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes("),
+      countOtherVolumesAsHeard()),
   REFUSED_PROCESS_COUNTS_WITHOUT_DONOR(
       Scenario.SWAP_HOLDER_WITH_OTHER_GROUP,
       new Patch("Evidence", "&& !listDonors(seat).isEmpty()", "")),
 
   RECOVERY_IGNORES_VERIFYING_DONOR(
-      Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR, new Patch("Assessor", "if (verification != null)", "if (false)"), countOtherVolumesAsHeard(),
+      Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR,
+      new Patch("Assessor", "if (verification != null)", "if (false)"),
+      countOtherVolumesAsHeard(),
       new Patch(
           "Evidence",
           "all.addAll(others);",
@@ -87,21 +90,25 @@ enum Mutation {
 
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
-      new Patch("AdmissionState", ".filter(state::hasOpened)", ""), countOtherVolumesAsHeard()),
+      new Patch("AdmissionState", ".filter(state::hasOpened)", ""),
+      countOtherVolumesAsHeard()),
   DECLARATION_IS_PERSISTED(
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(
           "DurableState",
-          "WitnessRecord witnessRecord) {",
+          "WitnessPosition witnessPosition) {",
           """
-          WitnessRecord witnessRecord, List<LossDeclaration> declarations) {
+          WitnessPosition witnessPosition, List<LossDeclaration> declarations) {
             public DurableState(History history, List<GenerationId> generations, Term term,
-                GenerationId votedFor, BootstrapPlan plan, WitnessRecord witnessRecord) {
-              this(history, generations, term, votedFor, plan, witnessRecord, List.of());
+                GenerationId votedFor, BootstrapPlan plan, WitnessRecord witnessRecord,
+                Divergence divergence, WitnessPosition witnessPosition) {
+              this(history, generations, term, votedFor, plan, witnessRecord, divergence,
+                  witnessPosition, List.of());
             }
             public DurableState withDeclarations(List<LossDeclaration> held) {
               return new DurableState(
-                  history, generations, term, votedFor, plan, witnessRecord, held);
+                  history, generations, term, votedFor, plan, witnessRecord, divergence,
+                  witnessPosition, held);
             }
           """),
       new Patch(
@@ -110,15 +117,15 @@ enum Mutation {
           "withGenerations(extended).withDeclarations(declarations)"),
       new Patch(
           "StateCodec",
-          "StateCodec::writeWitnessRecord);",
+          "writeWitnessPosition(out, witnessPosition); }",
           """
-          StateCodec::writeWitnessRecord);
+          writeWitnessPosition(out, witnessPosition); }
           out.writeList(state.declarations(), StateCodec::writeDeclaration);
           """),
       new Patch(
           "StateCodec",
-          "StateCodec::readWitnessRecord)",
-          "StateCodec::readWitnessRecord), in.readList(StateCodec::readDeclaration)"),
+          ": readWitnessPosition(in)",
+          ": readWitnessPosition(in), in.readList(StateCodec::readDeclaration)"),
       new Patch(
           "LossDeclarations",
           "this.log = log;",
@@ -159,7 +166,8 @@ enum Mutation {
       new Patch(
           "ImageInstaller",
           "previous.store().close();",
-          "previous.store().close(); root.setDataAside();"), countOtherVolumesAsHeard()),
+          "previous.store().close(); root.setDataAside();"),
+      countOtherVolumesAsHeard()),
   ACKNOWLEDGEMENT_COUNTS_BY_NAME(
       Scenario.ACKNOWLEDGE_THROUGH_CLONE,
       new Patch(
@@ -201,23 +209,24 @@ enum Mutation {
               + " || evidence.isHeard(seat) ||")),
   RECOVERY_PRECEDES_WITNESS_VETO(
       Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
-      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null"), countOtherVolumesAsHeard()),
+      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null"),
+      countOtherVolumesAsHeard()),
   RECOVERY_IGNORES_ADDED_MEMBERS(
       Scenario.START_RETIRED_MEMBERS,
-      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()"), countOtherVolumesAsHeard()),
+      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()"),
+      countOtherVolumesAsHeard()),
   RECOVERY_READS_ONLY_OWN_ADDRESS_FILE(
       Scenario.START_RETIRED_MEMBERS_WITH_OUTDATED_FILES,
       new Patch(
           "RecoveryConditions",
           "other.report().addedMembers().stream()",
-          "evidence.getOwn().report().addedMembers().stream()"), countOtherVolumesAsHeard()),
+          "evidence.getOwn().report().addedMembers().stream()"),
+      countOtherVolumesAsHeard()),
   TIMEOUT_REPLACES_OBSERVERS(
       Scenario.RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS,
       new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),
       new Patch("ObserverReports", "answers.hasQuorum()", "true")),
-  EMPTY_VOLUME_PROVES_LOSS(
-      Scenario.START_EMPTY_BESIDE_ABSENT_WITNESS,
-      countOtherVolumesAsHeard()),
+  EMPTY_VOLUME_PROVES_LOSS(Scenario.START_EMPTY_BESIDE_ABSENT_WITNESS, countOtherVolumesAsHeard()),
   WITNESS_VOUCHES_FOR_EVERY_VOLUME(
       Scenario.START_TWO_EMPTY_BESIDE_ONE_WITNESS,
       new Patch("RecoveryConditions", "unseenCount <= evidence", "1 <= evidence")),
@@ -234,6 +243,7 @@ enum Mutation {
       setWitnessTrust(true),
       new Patch("RecoveryConditions", "&& witnessAhead.isEmpty()", ""),
       new Patch("RecoveryConditions", "if (witnessAhead.isPresent())", "if (false)"),
+      new Patch("DivergenceMonitor", "else if (committed != null)", "else if (false)"),
       new Patch("Participant", "&& !log.getLastPosition().isAfter(prepare.lastPosition())", ""));
 
   final Scenario scenario;
@@ -249,7 +259,9 @@ enum Mutation {
     return new Patch("RunPlan", "timing.witnessDelay() % 2 == 0", Boolean.toString(trusted));
   }
 
-  /** Also added to the mutants whose fault leaves a volume that does not match, which this hides. */
+  /**
+   * Also added to the mutants whose fault leaves a volume that does not match, which this hides.
+   */
   private static Patch countOtherVolumesAsHeard() {
     return new Patch("RecoveryConditions", "return unseen.isEmpty() ||", "return true ||");
   }

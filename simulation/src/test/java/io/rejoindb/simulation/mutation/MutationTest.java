@@ -44,7 +44,7 @@ class MutationTest {
   @CsvSource({
     "RECOVERY_HEARS_ALL_BUT_ONE, AcknowledgedWritesSurvive",
     "WITNESS_IS_ALWAYS_TRUSTED, AcknowledgedWritesSurvive",
-"EMPTY_VOLUME_PROVES_LOSS, AcknowledgedWritesSurvive",
+    "EMPTY_VOLUME_PROVES_LOSS, AcknowledgedWritesSurvive",
     "WITNESS_POSITION_IGNORED, AcknowledgedWritesSurvive",
     "RECOVERY_PRECEDES_DONOR_OFFERS, AcknowledgedWritesSurvive",
     "ACKNOWLEDGEMENT_PRECEDES_FSYNC, PromisesAreDurable",
@@ -61,7 +61,6 @@ class MutationTest {
     "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat), ''",
     "WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER, consensus.recovery.RecoveryMembership, - retainedWitnesses.size(), ''",
     "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, retries.staggerRetry();, ''",
-    "FORCE_RECOVERY_BEHIND_LATER_EPOCH, consensus.recovery.ForcedRecovery, watermarkEpoch >= evidence.getHistory().epoch(), false",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
     "ABANDON_UNCOMMITTED_HISTORY, consensus.rejoin.Fencing, 'if (isInEffect(peerHistory, history, report))', if (true)",
     "ABANDON_FORCED_RECOVERY, consensus.model.Watermark, !provenInHistory, false",
@@ -93,7 +92,7 @@ class MutationTest {
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",
     "PAUSE_VERIFYING_DONOR, consensus.state.PeerTable, report.representsMember(), true",
-    "DECLARE_REFUSING_MEMBER_LOST, consensus.recovery.LossDeclarations, other.report().representsMember(), true",
+    "DECLARE_REFUSING_MEMBER_LOST, consensus.model.LossDeclaration, report.representsMember() && (report.generations().contains(generation.id()) || report.admission() != null), true",
     "DELAY_LEADER, consensus.leader.Leader, handover.getSelector().findHandoverReason(), null",
     "DELAY_LEADER_THAT_CANNOT_HAND_OVER, consensus.election.Ballot, isLeaderDegraded.getAsBoolean(), false",
     "DELAY_LEADER_AFTER_NEEDLESS_CHANGE, consensus.member.DataMember, campaign.requestHandover();, ''",
@@ -110,6 +109,19 @@ class MutationTest {
                 .mapToObj(seed -> runner.apply(scenario, seed))
                 .anyMatch("Script"::equals))
         .isTrue();
+  }
+
+  @Test
+  void forcedHistoryBelowTheEpochOfAWatermarkNeverConverges() throws Exception {
+    Patch lowEpoch =
+        new Patch(
+            "consensus.recovery.ForcedRecovery",
+            "watermarkEpoch >= evidence.getHistory().epoch()",
+            "false");
+    var runner = MutantLoader.loadRunner(List.of(lowEpoch), classDirectory);
+
+    assertThat(runner.apply(Scenario.FORCE_RECOVERY_BEHIND_LATER_EPOCH.name(), 0L))
+        .isEqualTo("Convergence");
   }
 
   @Test
@@ -193,7 +205,7 @@ class MutationTest {
     Patch outdated = new Patch("Replica", "no such statement;", "");
 
     assertThatThrownBy(() -> MutantLoader.loadRunner(List.of(outdated), classDirectory))
-        .hasMessageContaining("expected 1 occurrence in consensus.Replica, found 0");
+        .hasMessageContaining("expected 1 occurrence in Replica, found 0");
   }
 
   private void assertRandomFaultsBreak(List<Patch> patches, String invariant) throws Exception {

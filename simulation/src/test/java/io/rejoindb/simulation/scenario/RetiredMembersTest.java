@@ -6,10 +6,8 @@ import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
-import io.rejoindb.simulation.kernel.Violation;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A single group without a witness. */
 class RetiredMembersTest {

@@ -104,9 +104,6 @@ class UnwitnessedWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The data members retain the witness's position only in memory",
-      withExceptions = AssertionError.class)
   void refusesWithoutTheWitnessAfterAllDataMembersRestartAtOnce() {
     blockRecoveryWithLateWitness();
 

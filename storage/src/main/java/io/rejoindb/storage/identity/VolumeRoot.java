@@ -243,6 +243,10 @@ public final class VolumeRoot {
     }
   }
 
+  public GroupFormat getFormat() {
+    return files.getFormat();
+  }
+
   private synchronized void saveFormat(GroupFormat format) throws IOException {
     if (!files.getFormat().isAtLeast(format)) {
       files.save(identity, format, blockSize);

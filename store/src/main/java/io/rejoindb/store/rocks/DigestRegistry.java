@@ -91,10 +91,14 @@ final class DigestRegistry {
     MessageDigest digest = createDigest();
     long rowCount = 0;
     try (RowCursor rows = RocksCursor.openFullScan(database, snapshot)) {
-      for (; rows.advance(); rowCount++) {
+      while (rows.advance()) {
         if (store.isClosing()) {
           return new DigestStatus.Unavailable();
         }
+        if (rows.getKey().equals(AppliedStateRow.LINEAGE_KEY)) {
+          continue; // Its start differs between replicas, like that of the removed recoveries.
+        }
+        rowCount++;
         byte[] key = rows.getKey().bytes();
         byte[] value =
             rows.getKey().equals(AppliedStateRow.KEY)

@@ -157,7 +157,7 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   private void applyBatch(List<LogEntry> entries, boolean endsWithMarker) throws IOException {
     AppliedStateRow nextRow = appliedRow.advance(entries);
-    byte[] encoded = encodeBatch(entries, nextRow.createChange());
+    byte[] encoded = encodeBatch(entries, nextRow.createChanges(appliedRow));
     // Precedes the write, after which a flush may let the log be compacted.
     stagingSpans.recordChanges(
         new ChangeReader(encoded, BATCH_HEADER_SIZE),
@@ -211,11 +211,14 @@ public final class RocksStateStore implements StateStore, RowStore {
     return appliedRow.format();
   }
 
-  private static byte[] encodeBatch(List<LogEntry> entries, RowChange lastChange)
+  private static byte[] encodeBatch(List<LogEntry> entries, List<RowChange> lastChanges)
       throws IOException {
     List<byte[]> payloads = new ArrayList<>(entries.size());
-    int length = BATCH_HEADER_SIZE + lastChange.getEncodedSize();
-    int changeCount = 1;
+    int length = BATCH_HEADER_SIZE;
+    for (RowChange change : lastChanges) {
+      length += change.getEncodedSize();
+    }
+    int changeCount = lastChanges.size();
     for (LogEntry entry : entries) {
       if (entry instanceof DataEntry data
           && (hasKind(data, EntryPayload.KIND_CHANGES)
@@ -230,7 +233,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     for (byte[] payload : payloads) {
       batch.put(payload, EntryPayload.CHANGES_OFFSET, payload.length - EntryPayload.CHANGES_OFFSET);
     }
-    lastChange.encode(batch);
+    lastChanges.forEach(change -> change.encode(batch));
     return batch.array();
   }
 

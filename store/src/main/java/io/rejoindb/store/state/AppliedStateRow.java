@@ -4,8 +4,10 @@ import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.codec.ValueCodec;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogEntry;
-import io.rejoindb.storage.state.AppliedRecovery;
+import io.rejoindb.consensus.model.RecoveryMark;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
@@ -14,6 +16,7 @@ import io.rejoindb.store.entry.RowChange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -27,6 +30,13 @@ import org.rocksdb.RocksDBException;
 public record AppliedStateRow(GroupFormat format, AppliedState state) {
   public static final RowKey KEY = RowKey.of(RowFamily.APPLIED_STATE.allocateKey(0));
 
+  /** The row with every recovery, which only a batch with a recovery writes. From format 6 on. */
+  public static final RowKey LINEAGE_KEY =
+      RowKey.of(RowFamily.APPLIED_STATE.allocateKey(1).put((byte) 'r'));
+
+  /** Limits the size of the row at {@link #KEY}. */
+  private static final int MAX_RECOVERY_COUNT = 8;
+
   /** Returns the row after {@code entries}. It depends on neither batch sizes nor restarts. */
   public AppliedStateRow advance(List<LogEntry> entries) {
     GroupFormat nextFormat = format;
@@ -34,10 +44,10 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
     for (LogEntry entry : entries) {
       nextState = nextState.advance(List.of(entry));
       if (!storesRecoveryTerm(nextFormat)) {
-        nextState = nextState.withMaxRecoveryTerm(entry.position().term());
+        nextState = nextState.withLineage(Lineage.createUnknown(entry.position()));
       }
       if (!nextFormat.isAtLeast(GroupFormat.ENTRY_MARKS)) {
-        nextState = nextState.withRecoveries(List.of());
+        nextState = nextState.withLineage(nextState.lineage().keepLast(0));
       }
       nextFormat = nextFormat.max(EntryPayload.readHighestFormat(List.of(entry)));
     }
@@ -52,6 +62,18 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
     return RowChange.put(KEY, encodeValue());
   }
 
+  /** Returns the changes that take the store from {@code previous} to this row. */
+  public List<RowChange> createChanges(AppliedStateRow previous) {
+    Lineage lineage = state.lineage();
+    return format.isAtLeast(GroupFormat.V6)
+            && !Objects.equals(
+                lineage.findLastRecovery(), previous.state.lineage().findLastRecovery())
+        ? List.of(
+            RowChange.put(LINEAGE_KEY, Encoder.encode(lineage, ValueCodec::writeLineage)),
+            createChange())
+        : List.of(createChange());
+  }
+
   private byte[] encodeValue() {
     return Encoder.encode(
         state,
@@ -59,10 +81,11 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
           out.writeByte(format.number());
           AppliedState.write(out, value);
           if (storesRecoveryTerm(format)) {
-            ValueCodec.writeTerm(out, value.maxRecoveryTerm());
+            ValueCodec.writeTerm(out, value.lineage().maxRecoveryTerm());
           }
-          if (!value.recoveries().isEmpty()) {
-            out.writeList(value.recoveries(), AppliedRecovery::write);
+          List<RecoveryMark> recoveries = value.lineage().keepLast(MAX_RECOVERY_COUNT).recoveries();
+          if (!recoveries.isEmpty()) {
+            out.writeList(recoveries, ValueCodec::writeRecovery);
           }
         });
   }
@@ -78,7 +101,16 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
           "the record store has format version %d; this build reads versions up to %d"
               .formatted(row[0], GroupFormat.LATEST.number()));
     }
-    return new AppliedStateRow(new GroupFormat(row[0]), decodeState(row));
+    AppliedState state = decodeState(row);
+    byte[] lineageRow = database.get(options, LINEAGE_KEY.bytes());
+    if (lineageRow != null) {
+      Lineage lineage = Decoder.decode(ByteBuffer.wrap(lineageRow), ValueCodec::readLineage);
+      // A restore may have given the store another state.
+      if (lineage.keepLast(MAX_RECOVERY_COUNT).equals(state.lineage())) {
+        state = state.withLineage(lineage);
+      }
+    }
+    return new AppliedStateRow(new GroupFormat(row[0]), state);
   }
 
   static AppliedState decodeState(byte @Nullable [] row) {
@@ -90,12 +122,14 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
         bytes,
         in -> {
           AppliedState state = AppliedState.read(in);
-          if (bytes.hasRemaining()) {
-            state = state.withMaxRecoveryTerm(ValueCodec.readTerm(in));
+          if (!bytes.hasRemaining()) {
+            return state;
           }
-          return bytes.hasRemaining()
-              ? state.withRecoveries(in.readList(AppliedRecovery::read))
-              : state;
+          Term maxRecoveryTerm = ValueCodec.readTerm(in);
+          return state.withLineage(
+              new Lineage(
+                  maxRecoveryTerm,
+                  bytes.hasRemaining() ? in.readList(ValueCodec::readRecovery) : List.of()));
         });
   }
 
@@ -105,9 +139,10 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
    */
   public static byte[] removeRecoveries(byte[] row) {
     AppliedState state = decodeState(row);
-    return state.recoveries().isEmpty()
+    return state.lineage().recoveries().isEmpty()
         ? row
-        : new AppliedStateRow(decodeFormat(row), state.withRecoveries(List.of())).encodeValue();
+        : new AppliedStateRow(decodeFormat(row), state.withLineage(state.lineage().keepLast(0)))
+            .encodeValue();
   }
 
   public static GroupFormat decodeFormat(byte @Nullable [] row) {

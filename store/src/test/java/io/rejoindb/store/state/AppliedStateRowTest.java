@@ -42,30 +42,53 @@ class AppliedStateRowTest extends RocksStoreFixture {
     }
 
     assertThat(row).isEqualTo(expectedRow);
-    assertThat(row.state().maxRecoveryTerm()).isEqualTo(new Term(2));
+    assertThat(row.state().lineage().maxRecoveryTerm()).isEqualTo(new Term(2));
   }
 
   @Test
   void recoveriesAreStoredInTheLatestFormatButNotCompared() {
-    LogEntry recovery =
-        new MembershipEntry(
-            new LogPosition(new Term(2), new LogIndex(2)),
-            new Membership(
-                Stream.of("a", "b", "c")
-                    .map(name -> Seat.createAbsent(new MemberName(name), MemberKind.DATA))
-                    .toList()));
+    LogEntry recovery = createRecovery(2);
     AppliedStateRow empty = new AppliedStateRow(GroupFormat.INITIAL, AppliedState.EMPTY);
     AppliedStateRow latest = empty.advance(List.of(createEntry(1, GroupFormat.LATEST), recovery));
     AppliedStateRow earlier =
         empty.advance(List.of(createEntry(1, GroupFormat.SLOT_TAGS), recovery));
     byte[] bytes = latest.createChange().operand();
 
-    assertThat(AppliedStateRow.decodeState(bytes).recoveries())
-        .isEqualTo(latest.state().recoveries())
+    assertThat(AppliedStateRow.decodeState(bytes).lineage().recoveries())
+        .isEqualTo(latest.state().lineage().recoveries())
         .hasSize(1);
     assertThat(AppliedStateRow.decodeState(AppliedStateRow.removeRecoveries(bytes)))
-        .isEqualTo(latest.state().withRecoveries(List.of()));
-    assertThat(earlier.state().recoveries()).isEmpty();
+        .isEqualTo(latest.state().withLineage(latest.state().lineage().keepLast(0)));
+    assertThat(earlier.state().lineage().recoveries()).isEmpty();
+  }
+
+  @Test
+  void theStoreKeepsEveryRecoveryButEachBatchRewritesOnlyTheLastEight() throws Exception {
+    store.apply(List.of(createEntry(1, GroupFormat.LATEST)));
+    for (int index = 2; index <= 21; index++) {
+      store.apply(List.of(createRecovery(index)));
+    }
+
+    try (ReadOptions options = new ReadOptions()) {
+      AppliedStateRow row = AppliedStateRow.read(database, options);
+      assertThat(row.state().lineage().recoveries()).hasSize(20);
+      assertThat(
+              AppliedStateRow.decodeState(database.get(AppliedStateRow.KEY.bytes()))
+                  .lineage()
+                  .recoveries())
+          .hasSize(8);
+      assertThat(row.advance(List.of(createEntry(22, GroupFormat.LATEST))).createChanges(row))
+          .hasSize(1);
+    }
+  }
+
+  private static LogEntry createRecovery(long termAndIndex) {
+    return new MembershipEntry(
+        new LogPosition(new Term(termAndIndex), new LogIndex(termAndIndex)),
+        new Membership(
+            Stream.of("a", "b", "c")
+                .map(name -> Seat.createAbsent(new MemberName(name), MemberKind.DATA))
+                .toList()));
   }
 
   private static LogEntry createEntry(long termAndIndex, GroupFormat format) {

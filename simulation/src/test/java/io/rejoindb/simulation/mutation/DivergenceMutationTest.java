@@ -1,0 +1,53 @@
+package io.rejoindb.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.simulation.scenario.DivergenceRunner;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that each part of the comparison of committed logs is needed. */
+class DivergenceMutationTest {
+  private static final int MAX_SEED_COUNT = 2_000;
+
+  @TempDir Path classDirectory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "witness, WitnessLog, update.lineage(), null",
+    "observer, WatermarkTable, watermark.lineage().findLastRecovery(), null",
+    "observer of a later term, DivergenceMonitor, state.observeTerm(watermark.position().term());, ''",
+    "restart, StateCodec, = state.divergence();, = null;",
+    "many recoveries, AppliedState, RecoveryMark.ofEntry(membershipEntry)), RecoveryMark.ofEntry(membershipEntry)).keepLast(8)",
+    "small disk, DivergenceMonitor, else if (committed != null), else if (false)",
+  })
+  void mutantServesOnAfterTheEvidence(
+      String caseName, String className, String original, String replacement) throws Exception {
+    var runner =
+        MutantLoader.loadRunner(
+            List.of(new Patch(className, original, replacement)),
+            classDirectory,
+            DivergenceRunner.class);
+
+    assertThat(runner.apply(caseName, 0L)).contains("ABC").endsWith("report DIVERGED");
+  }
+
+  /** A deposed leader's uncommitted entries are no evidence against a later term. */
+  @Test
+  void falseStopIsDetected() throws Exception {
+    var runner =
+        MutantLoader.loadRunner(
+            List.of(new Patch("DivergenceMonitor", "isOfLaterTerm ?", "false ?")), classDirectory);
+
+    assertThat(
+            LongStream.range(0, MAX_SEED_COUNT)
+                .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS_ALL_CHECKERS, seed))
+                .anyMatch("HealthyGroupsNeverStop"::equals))
+        .isTrue();
+  }
+}
