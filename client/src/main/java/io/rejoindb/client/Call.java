@@ -142,12 +142,16 @@ final class Call<T> implements Request {
       ownerCheck.encode(out, command.arguments);
       return;
     }
-    if (command.kind != Command.Kind.EXACTLY_ONCE_WRITE) {
+    if (command.kind != Command.Kind.EXACTLY_ONCE_WRITE && command.kind != Command.Kind.FLUSH) {
       RespEncoder.writeRequest(out, command.arguments);
       return;
     }
     if (token == null) {
       token = getRouter().tokenGenerator.generateToken();
+    }
+    if (command.kind == Command.Kind.FLUSH) {
+      RespEncoder.writeRequest(out, new Arguments().addAll(command.arguments).add(token).toArray());
+      return;
     }
     RespEncoder.writeArrayHeader(out, 3 + command.arguments.length);
     RespEncoder.writeBulk(out, ONCE_COMMAND);

@@ -20,6 +20,8 @@ public final class Command<T> {
     EXACTLY_ONCE_WRITE,
     /** An {@code RJ.ONCE} of the caller, which is repeated as it is. */
     ENCLOSED_WRITE,
+    /** {@code RJ.FLUSH}, whose last argument is its token. */
+    FLUSH,
     AT_MOST_ONCE_WRITE
   }
 
@@ -78,10 +80,22 @@ public final class Command<T> {
 
   /** Returns the command of {@link RoutingEngine#submit}. */
   static Command<Reply> createRouted(byte[][] arguments, int slot, boolean isWrite) {
-    Kind writeKind = hasName(arguments, "RJ.ONCE") ? Kind.ENCLOSED_WRITE : Kind.EXACTLY_ONCE_WRITE;
     Target target = new Target(Objects.checkIndex(slot, HashSlots.SLOT_COUNT), false);
     return new Command<>(
-        arguments, isWrite ? writeKind : Kind.READ, Function.identity(), null, null, false, target);
+        arguments,
+        isWrite ? selectWriteKind(arguments) : Kind.READ,
+        Function.identity(),
+        null,
+        null,
+        false,
+        target);
+  }
+
+  private static Kind selectWriteKind(byte[][] arguments) {
+    if (hasName(arguments, "RJ.ONCE")) {
+      return Kind.ENCLOSED_WRITE;
+    }
+    return hasName(arguments, "RJ.FLUSH") ? Kind.FLUSH : Kind.EXACTLY_ONCE_WRITE;
   }
 
   /** Returns a copy with its own timeout, which covers all attempts. */

@@ -37,8 +37,8 @@ public final class RoutingEngine {
 
   /**
    * Sends {@code words} to the leader of the group that owns {@code slot}, and retries until the
-   * timeout. A write is enclosed in {@code RJ.ONCE}, unless it is one. The calls of one pass of the
-   * event loop share their system calls.
+   * timeout. A write is enclosed in {@code RJ.ONCE}, unless it is one; {@code RJ.FLUSH} gets the
+   * token as a further argument. The calls of one pass of the event loop share their system calls.
    *
    * @param words a command whose keys are all in {@code slot}; must not be modified afterwards
    * @param listener gets the server's reply, which may be an error, or else {@code NOTAPPLIED} or

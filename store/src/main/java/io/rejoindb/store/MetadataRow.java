@@ -23,6 +23,8 @@ public enum MetadataRow {
   RETAINED_TOKEN_GENERATIONS("o", 0),
   IMPORT_POSITION("p", 2 * Long.BYTES),
   RETIREMENT("r", 0),
+  LAST_FLUSH("f", 0),
+  LAST_DELETION("s", Short.BYTES),
   VERSION_TERM("t", 0),
   MIGRATION_POSITION("u", 0),
   ANNOUNCED_VERSION("v", 0),

@@ -10,6 +10,8 @@ public enum CommandFlag {
   COUNTS_KEYS,
   /** It deletes every record of the group. */
   DELETES_ALL_KEYS,
+  /** Its key only selects the group, all of whose slots it reads or changes. */
+  SPANS_GROUP,
   /** {@code MULTI} cannot queue it. */
   NO_MULTI,
   /** Neither {@code RJ.TXN} nor {@code RJ.ONCE} can run it, although it has a key. */

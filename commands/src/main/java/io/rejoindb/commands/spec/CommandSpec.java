@@ -106,7 +106,9 @@ public final class CommandSpec {
     if (!isWrite()) {
       return AccessRole.READ_ONLY;
     }
-    return hasKeys() ? AccessRole.APPLICATION : AccessRole.ADMINISTRATOR;
+    return hasKeys() && !hasFlag(CommandFlag.SPANS_GROUP)
+        ? AccessRole.APPLICATION
+        : AccessRole.ADMINISTRATOR;
   }
 
   /**

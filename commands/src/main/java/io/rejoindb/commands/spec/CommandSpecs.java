@@ -49,6 +49,7 @@ public final class CommandSpecs {
             HashSpecs.createSpecs(),
             KeySpecs.createSpecs(),
             RecordSpecs.createSpecs(),
+            RouterSpecs.createSpecs(),
             OutOfScopeSpecs.createSpecs())
         .flatMap(List::stream)
         .forEach(spec -> {

@@ -74,12 +74,17 @@ public final class TransactionSyntax {
 
   /** Passes the keys of the command to {@code keyVisitor}, instead of checking their slots. */
   public static Invocation parseOnce(Arguments arguments, Consumer<byte[]> keyVisitor) {
-    int tokenLength = arguments.getBytes(TOKEN_INDEX).length;
+    var _ = parseToken(arguments, TOKEN_INDEX);
+    return parseNested(arguments, TOKEN_INDEX + 1, arguments.getCount(), keyVisitor);
+  }
+
+  public static byte[] parseToken(Arguments arguments, int index) {
+    int tokenLength = arguments.getBytes(index).length;
     if (tokenLength == 0 || tokenLength > MAX_TOKEN_BYTES) {
       throw new CommandException(
           "ERR the token has %d bytes; expected 1 to %d".formatted(tokenLength, MAX_TOKEN_BYTES));
     }
-    return parseNested(arguments, TOKEN_INDEX + 1, arguments.getCount(), keyVisitor);
+    return arguments.getBytes(index);
   }
 
   private static ConditionKind parseConditionKind(Arguments arguments, int index) {
@@ -93,7 +98,7 @@ public final class TransactionSyntax {
     }
   }
 
-  private static List<Invocation> parseSteps(
+  static List<Invocation> parseSteps(
       Arguments arguments, int startIndex, Consumer<byte[]> keyVisitor) {
     List<Invocation> steps = new ArrayList<>();
     for (int index = startIndex; index < arguments.getCount(); ) {
@@ -122,10 +127,7 @@ public final class TransactionSyntax {
     if (spec != null) {
       spec.checkWords(words);
     }
-    if (spec == null
-        || !spec.hasKeys()
-        || spec.hasFlag(CommandFlag.NO_NESTING)
-        || spec.getName().equals(arguments.commandName())) {
+    if (spec == null || !RouterSyntax.canNest(arguments.commandName(), spec, words)) {
       throw new CommandException(
           "ERR '%s' is not a command that '%s' can run"
               .formatted(arguments.getText(startIndex), arguments.commandName()));
@@ -134,7 +136,7 @@ public final class TransactionSyntax {
     return new Invocation(spec, words);
   }
 
-  private static void checkSlot(Arguments arguments, byte[] key) {
+  static void checkSlot(Arguments arguments, byte[] key) {
     if (!Arrays.equals(key, arguments.getKey())
         && HashSlots.computeSlot(key) != HashSlots.computeSlot(arguments.getKey())) {
       throw new CommandException("CROSSSLOT Keys in request don't hash to the same slot");

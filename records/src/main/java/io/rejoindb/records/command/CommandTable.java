@@ -27,6 +27,8 @@ public final class CommandTable {
     ScanCommands.addHandlers(handlers);
     RecordCommands.addHandlers(handlers);
     new TransactionCommands(handlers).addHandlers();
+    new BatchCommands(handlers).addHandlers();
+    new CoverageCommands(handlers).addHandlers();
     return handlers;
   }
 }

@@ -1,7 +1,13 @@
 package io.rejoindb.records.command;
 
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+
 import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.GlobPattern;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.handler.ScanOptions;
@@ -18,6 +24,7 @@ import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.ScanOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -37,14 +44,56 @@ final class ScanCommands {
   static void addHandlers(CommandHandlers handlers) {
     handlers
         .addRead("scan", ScanCommands::executeScan)
+        .addRead("rj.scan", ScanCommands::executeClusterScan)
         .addRead("keys", ScanCommands::executeKeys)
         .addRead("randomkey", ScanCommands::executeRandomkey);
   }
 
   private static Reply executeScan(KeyspaceReader keyspace, Arguments arguments) {
     ScanOptions options = ScanOptions.parse(arguments, 1, null);
-    RowRange range =
-        findCandidates(options.pattern()).startAt(CURSORS.findStart(keyspace, options.cursor()));
+    return readPage(keyspace, options, findCandidates(options.pattern()), 0);
+  }
+
+  /**
+   * {@code RJ.SCAN key cursor [option...]}. A page ends before the first slot that this group does
+   * not serve, so the pages of all groups form one scan of all slots in their order.
+   */
+  private static Reply executeClusterScan(KeyspaceReader keyspace, Arguments arguments) {
+    byte[][] scanWords = Arrays.copyOfRange(arguments.words(), 1, arguments.getCount());
+    ScanOptions options = ScanOptions.parse(new Arguments("scan", scanWords), 1, null);
+    int firstSlot = ScanCursors.getSlot(options.cursor());
+    if (firstSlot != HashSlots.computeSlot(arguments.getKey())) {
+      throw new CommandException("ERR invalid cursor");
+    }
+    RowRange partition = RecordCommands.findPartitionRange(options.pattern().getLiteralPrefix());
+    if (partition != null) {
+      int slot = RowKeys.getSlot(partition.start());
+      return slot == firstSlot
+          ? readPage(keyspace, options, partition, 0)
+          : Replies.ofScanPage(slot > firstSlot ? ScanCursors.createCursor(slot) : 0, List.of());
+    }
+    int endSlot = findEndOfServedSlots(keyspace.getOwnership(), firstSlot);
+    return readPage(
+        keyspace,
+        options,
+        RowFamily.RECORD.getRange().endBefore(RowKeys.forRecord(endSlot, new byte[0])),
+        endSlot == HashSlots.SLOT_COUNT ? 0 : ScanCursors.createCursor(endSlot));
+  }
+
+  /** Returns the first slot after {@code servedSlot} that is not served, or the slot count. */
+  private static int findEndOfServedSlots(SlotOwnership ownership, int servedSlot) {
+    SlotSet served = ownership.getOwnedSlots();
+    for (SlotMove move : ownership.moves()) {
+      served = move.step() == SlotMove.Step.FROZEN ? served.subtract(move.slots()) : served;
+    }
+    checkInvariant(served.contains(servedSlot), "a request runs only on a served slot", servedSlot);
+    return served.toBits().nextClearBit(servedSlot);
+  }
+
+  /** Returns a page of {@code candidates}, with {@code endCursor} if it is their last. */
+  private static Reply readPage(
+      KeyspaceReader keyspace, ScanOptions options, RowRange candidates, long endCursor) {
+    RowRange range = candidates.startAt(CURSORS.findStart(keyspace, options.cursor()));
     List<Reply> keys = new ArrayList<>();
     long visitedCount = 0;
     int expiredCount = 0;
@@ -74,7 +123,7 @@ final class ScanCommands {
         }
       }
     }
-    return Replies.ofScanPage(0, keys);
+    return Replies.ofScanPage(endCursor, keys);
   }
 
   private static Reply executeKeys(KeyspaceReader keyspace, Arguments arguments) {

@@ -31,7 +31,7 @@ final class ScanCursors {
   /** Returns the cursor at which {@code record} comes next. It is never 0 after the first page. */
   long createCursor(StoredRecord record, boolean isFirstInSlot) {
     if (isFirstInSlot) {
-      return (long) record.getSlot() << FINGERPRINT_BITS;
+      return createCursor(record.getSlot());
     }
     long cursor = computeCursor(record);
     synchronized (recentKeys) {
@@ -43,9 +43,19 @@ final class ScanCursors {
     return cursor;
   }
 
+  /** Returns the cursor at the start of {@code slot}. */
+  static long createCursor(int slot) {
+    return (long) slot << FINGERPRINT_BITS;
+  }
+
+  /** Returns the slot count for a cursor beyond the last slot. */
+  static int getSlot(long cursor) {
+    return (int) Math.min(cursor >>> FINGERPRINT_BITS, HashSlots.SLOT_COUNT);
+  }
+
   /** Returns the row key at which the scan continues. */
   RowKey findStart(KeyspaceReader keyspace, long cursor) {
-    int slot = (int) Math.min(cursor >>> FINGERPRINT_BITS, HashSlots.SLOT_COUNT);
+    int slot = getSlot(cursor);
     RowKey slotStart = RowKeys.forRecord(slot, new byte[0]);
     if ((cursor & FINGERPRINT_MASK) == 0) {
       return slotStart;

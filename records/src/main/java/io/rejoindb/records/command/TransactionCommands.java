@@ -10,13 +10,10 @@ import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.TokenResult;
-import io.rejoindb.records.keyspace.TokenTable;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
 final class TransactionCommands {
@@ -62,35 +59,12 @@ final class TransactionCommands {
 
   private Reply executeOnce(KeyspaceWriter keyspace, Arguments arguments) {
     Invocation nested = TransactionSyntax.parseOnce(arguments);
-    byte[] token = arguments.getBytes(TransactionSyntax.TOKEN_INDEX);
-    long fingerprint = computeFingerprint(arguments.getKey(), nested);
-    TokenTable tokens = keyspace.getTokens();
-    List<TokenResult> earlierResults = tokens.findResults(token);
-    if (!earlierResults.isEmpty()) {
-      TokenResult earlier =
-          earlierResults.stream()
-              .filter(candidate -> candidate.fingerprint() == fingerprint)
-              .findFirst()
-              .orElseThrow(() ->
-                  new CommandException("TOKENREUSED the token was used with other arguments"));
-      return keyspace.loadStoredReply(earlier);
-    }
-    tokens.checkCapacity();
-    int slot = HashSlots.computeSlot(arguments.getKey());
-    UnaryOperator<Reply> storeReply =
-        reply -> {
-          TokenResult result = TokenResult.of(slot, fingerprint, reply);
-          keyspace.countWrittenBytes(result.encodedReply().length);
-          tokens.addResult(token, result);
-          return reply;
-        };
-    try {
-      return keyspace.runAtomically(() ->
-          storeReply.apply(keyspace.runWithoutStreaming(() -> executeNested(keyspace, nested))));
-    } catch (CommandException failure) {
-      // The read limit must not replace the error after it has been stored.
-      return storeReply.apply(keyspace.runCommand(true, failure::toReply));
-    }
+    return TokenRunner.runOnce(
+        keyspace,
+        arguments.getBytes(TransactionSyntax.TOKEN_INDEX),
+        HashSlots.computeSlot(arguments.getKey()),
+        computeFingerprint(arguments.getKey(), nested),
+        () -> executeNested(keyspace, nested));
   }
 
   private Reply executeNested(KeyspaceReader keyspace, Invocation nested) {

@@ -170,11 +170,12 @@ public class KeyspaceReader {
 
   /** Returns the reply of {@code command}, with no streamed part. */
   public final Reply runWithoutStreaming(Supplier<Reply> command) {
+    boolean wasDisabled = isStreamingDisabled;
     isStreamingDisabled = true;
     try {
       return command.get();
     } finally {
-      isStreamingDisabled = false;
+      isStreamingDisabled = wasDisabled;
     }
   }
 

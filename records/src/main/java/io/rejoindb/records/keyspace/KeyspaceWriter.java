@@ -247,9 +247,23 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     overlay.rollBack(requestSavepoint);
     metadata.keyCount = requestStartKeyCount;
     metadata.tokenGenerationBytes = requestStartTokenBytes;
-    while (!undoActions.isEmpty()) {
+    undoChangesAfter(0);
+  }
+
+  private void undoChangesAfter(int undoActionCount) {
+    while (undoActions.size() > undoActionCount) {
       undoActions.pop().run();
     }
+  }
+
+  /** Makes the request's further changes a transaction of their own in the change feed. */
+  public void beginTransaction() {
+    overlay.beginTransaction();
+  }
+
+  /** Returns how much of the limit on written bytes the current request has used. */
+  public long getWrittenBytes() {
+    return overlay.getOpenBytes() - requestStartBytes;
   }
 
   /** Runs {@code action}, and discards its effects if it throws a {@link CommandException}. */
@@ -258,6 +272,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     long savepoint = overlay.createSavepoint();
     long keyCount = metadata.keyCount;
     long startBytes = requestStartBytes;
+    long tokenBytes = metadata.tokenGenerationBytes;
+    int undoActionCount = undoActions.size();
     innermostSavepoint = savepoint;
     try {
       Reply reply = action.get();
@@ -266,7 +282,9 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     } catch (CommandException failure) {
       overlay.rollBack(savepoint);
       metadata.keyCount = keyCount;
+      metadata.tokenGenerationBytes = tokenBytes;
       requestStartBytes = startBytes;
+      undoChangesAfter(undoActionCount);
       throw failure;
     } finally {
       innermostSavepoint = enclosingSavepoint;
@@ -363,6 +381,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       overlay.deleteFamily(RowFamily.RANK_NODE);
       overlay.deleteFamily(RowFamily.EXPIRY);
       chunks.deleteAllValues();
+      WatchStamps.recordFlush(overlay, metadata.allocateVersion());
       metadata.keyCount = 0;
       hasFlushed = true;
       undoActions.push(() -> hasFlushed = false);
@@ -438,6 +457,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
         isInPast(record.getExpiryTime())
             ? EntryAnnotation.Kind.EXPIRED
             : EntryAnnotation.Kind.DELETED;
+    // That row does not count against the request's limit.
+    requestStartBytes -= overlay.getOpenBytes();
+    WatchStamps.recordDeletion(overlay, record);
+    requestStartBytes += overlay.getOpenBytes();
     overlay.addAnnotation(new EntryAnnotation(cause, record.getVersion()));
     deleteRow(record.rowKey());
   }
@@ -454,9 +477,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   /** Returns how many more bytes the current request may write. */
   long getRemainingWriteBytes() {
-    return hasWriteLimit
-        ? RecordLimits.MAX_WRITTEN_BYTES - (overlay.getOpenBytes() - requestStartBytes)
-        : Long.MAX_VALUE;
+    return hasWriteLimit ? RecordLimits.MAX_WRITTEN_BYTES - getWrittenBytes() : Long.MAX_VALUE;
   }
 
   /** Throws if the current request may not write {@code byteCount} more bytes. */

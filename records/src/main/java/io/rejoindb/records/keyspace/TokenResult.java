@@ -31,8 +31,8 @@ import java.util.stream.Stream;
  * @param slot the slot of the request, or {@link SlotTag#ABSENT} in a result from before format 4
  * @param fingerprint a checksum of the request's arguments
  * @param encodedReply the reply in RESP3; empty for {@code OK}, the most common one. RESP3 does not
- *     mark the arrays of pairs that RESP2 flattens, so the path of each follows: a depth (1 byte)
- *     and as many array indexes (4 bytes each).
+ *     mark the null arrays of RESP2, nor the arrays of pairs that it flattens, so the path of each
+ *     follows: a depth (1 byte) and as many array indexes (4 bytes each).
  */
 public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   private static final byte[] ENCODED_OK = {};
@@ -122,7 +122,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   }
 
   private static void writePairPaths(Reply reply, List<Integer> path, ByteBuf out) {
-    if (reply instanceof Reply.Pairs) {
+    if (reply instanceof Reply.Pairs || reply.equals(Reply.NULL_ARRAY)) {
       out.writeByte(path.size());
       path.forEach(out::writeInt);
     } else if (reply instanceof Reply.Array(List<Reply> elements)) {
@@ -136,7 +136,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
 
   private static Reply restorePairs(Reply reply, List<Integer> path, Set<List<Integer>> pairPaths) {
     if (!(reply instanceof Reply.Array(List<Reply> elements))) {
-      return reply;
+      return reply instanceof Reply.Null && pairPaths.contains(path) ? Reply.NULL_ARRAY : reply;
     }
     if (pairPaths.contains(path)) {
       return createPairs(elements);

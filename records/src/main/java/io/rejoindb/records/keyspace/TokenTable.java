@@ -166,7 +166,7 @@ public final class TokenTable {
     }
   }
 
-  /** Stores the result of a new token. Afterwards only the whole request may be rolled back. */
+  /** Stores the result of a new token. */
   public void addResult(byte[] token, TokenResult result) {
     if (withheldResults != null) {
       withheldResults.put(new RowKey(token), result);

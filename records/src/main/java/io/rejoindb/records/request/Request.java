@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.platform.memory.Reservation;
@@ -119,8 +120,9 @@ public final class Request {
                 .map(value -> new LargeValue(slot, value))
                 .toList()
             : List.of();
-    return new Request(
-        new RequestBody(command, arguments, largeValues, List.of(), null), slot, sizeBytes);
+    RequestBody body = new RequestBody(command, arguments, largeValues, List.of(), null);
+    boolean spansGroup = command.getSpec().hasFlag(CommandFlag.SPANS_GROUP);
+    return new Request(body, spansGroup ? NO_SLOT : slot, sizeBytes).requireSlot(slot);
   }
 
   /** Creates the request for {@code WATCH key...}, which adds the keys to {@code watchSet}. */
@@ -345,7 +347,7 @@ public final class Request {
   /** Returns the row of the first key, or null if the command has no key of its own. */
   public @Nullable RowKey findFirstRecordKey() {
     byte[] key = body.findFirstKey();
-    return key == null ? null : RowKeys.forRecord(slot, key);
+    return key == null ? null : RowKeys.forRecord(keySlot, key);
   }
 
   /** Returns the slots whose records the request may read or change. */
