@@ -76,6 +76,11 @@ public final class AdminClient {
     return new AdminClient(config.withCurrentLayout(), gateway);
   }
 
+  /** Returns a client for the groups of {@code layout}, which the files may lack. */
+  public AdminClient withLayout(ClusterLayout layout) {
+    return new AdminClient(config.withLayout(layout), gateway);
+  }
+
   public ProcessGateway getGateway() {
     return gateway;
   }
@@ -231,9 +236,14 @@ public final class AdminClient {
 
   /** Asks every process of {@code groups} for its status, concurrently. */
   public List<GroupView> observeGroups(Collection<GroupId> groups) {
-    List<GroupView> views = createCollector().observeGroups(groups);
+    List<GroupView> views = collectViews(groups);
     LayoutCheck.checkRecipients(config, views);
     return views;
+  }
+
+  /** Unlike {@link #observeGroups}, it works while the configuration lacks an added group. */
+  public List<GroupView> collectViews(Collection<GroupId> groups) {
+    return createCollector().observeGroups(groups);
   }
 
   private StatusCollector createCollector() {

@@ -3,8 +3,16 @@ package io.rejoindb.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.backup.BackupManifest.BackupFile;
-import io.rejoindb.backup.BackupManifest.GroupBackup;
+import io.rejoindb.backup.archive.ArchiveWriter;
+import io.rejoindb.backup.archive.GroupArchive;
+import io.rejoindb.backup.point.OwnerAlignment;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.point.RestorePoints;
+import io.rejoindb.backup.repository.BackupManifest;
+import io.rejoindb.backup.repository.BackupManifest.BackupFile;
+import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
+import io.rejoindb.backup.repository.BackupRepository;
+import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
@@ -24,8 +32,9 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.keyspace.DisputeRow;
+import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.ReportedDisputeRow;
+import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.row.StoredRecord;
@@ -35,7 +44,6 @@ import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.rocks.RocksStateStore;
 import io.rejoindb.store.rocks.RocksStoreFactory;
 import io.rejoindb.store.state.GroupState;
-import io.rejoindb.transfer.ArchiveReply;
 import io.rejoindb.transfer.ArchiveRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,61 +51,77 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Writes the backups and the archive of a cluster without processes, at given times. */
-final class ArchivedCluster implements AutoCloseable {
+public final class ArchivedCluster implements AutoCloseable {
   /** Times are in seconds since this instant. */
   private static final Instant START_TIME = Instant.parse("2027-01-01T12:00:00Z");
 
   private final ClusterId clusterId = new ClusterId(UUID.randomUUID());
-  private final Path backups;
   private ClusterLayout layout;
+  private static final int MAX_SEGMENT_BYTES = 8 << 20;
+
+  private final LocalDisk disk;
   private final BackupRepository repository;
   private final List<Group> groups = new ArrayList<>();
 
   /** Starts with a backup of empty groups at time 0. */
-  ArchivedCluster(Path backups, ClusterLayout layout) throws IOException {
-    this.backups = backups;
+  public ArchivedCluster(Path backups, ClusterLayout layout) throws IOException {
     this.layout = layout;
-    repository = new BackupRepository(backups);
+    disk = LocalDisk.lock(backups);
+    repository = new BackupRepository(disk, backups);
     for (GroupId group : layout.getGroups()) {
-      groups.add(new Group(backups, group));
+      groups.add(new Group(group));
     }
     createBackup(0);
   }
 
-  static Instant toInstant(double seconds) {
+  public static Instant toInstant(double seconds) {
     return START_TIME.plusMillis(Math.round(1000 * seconds));
   }
 
-  Group getGroup(int id) {
+  public BackupRepository getRepository() {
+    return repository;
+  }
+
+  public RestorePoints getPoints() {
+    return new RestorePoints(repository, null);
+  }
+
+  public RestorePoint selectTime(double seconds) throws IOException {
+    return getPoints().selectTime(toInstant(seconds));
+  }
+
+  /** Returns the keys of all groups at {@code point}. */
+  public static List<String> restoreKeys(RestorePoint point, Path workDirectory)
+      throws IOException {
+    RestorePoint aligned = OwnerAlignment.alignPoint(point, SlotSet.ALL, List.of());
+    List<String> keys = new ArrayList<>();
+    for (GroupId group : aligned.findOwners(SlotSet.ALL)) {
+      try (RestoredStore store = RestoredStore.open(aligned, group, workDirectory)) {
+        store.scanRecords(
+            SlotSet.ALL, new byte[0], write -> keys.add(new String(write.key(), UTF_8)));
+      }
+    }
+    return keys;
+  }
+
+  public Group getGroup(int id) {
     return groups.get(id);
   }
 
   /** Adds a group without slots, which is archived from its creation and is in no backup. */
-  Group addGroup() throws IOException {
+  public Group addGroup() throws IOException {
     layout = layout.withAddedGroups(1);
-    groups.add(new Group(backups, layout.getGroups().getLast()));
+    groups.add(new Group(layout.getGroups().getLast()));
     return groups.getLast();
   }
 
-  /** Records {@code group} as the archiver does for one in its configuration. */
-  void recordAddedGroup(Group group) throws IOException {
-    new AddedGroupFiles(backups, clusterId).recordGroups(List.of(group.id));
-  }
-
-  void removeLastGroup() throws IOException {
-    Group group = groups.removeLast();
-    layout = layout.withoutGroup(group.id);
-    group.store.close();
-  }
-
-  void createBackup(double seconds) throws IOException {
-    repository.getDisk().createDirectory(BackupRepository.PARTIAL_NAME);
+  public void createBackup(double seconds) throws IOException {
+    disk.createDirectory(BackupRepository.PARTIAL_NAME);
     List<GroupBackup> copies = new ArrayList<>();
     for (Group group : groups) {
       copies.add(group.copyStore(seconds));
@@ -108,7 +132,7 @@ final class ArchivedCluster implements AutoCloseable {
   }
 
   /** Commits and archives the release of {@code slots}, and then their acquisition. */
-  void moveSlots(
+  public void moveSlots(
       SlotSet slots, Group source, Group target, double releaseSeconds, double acquisitionSeconds)
       throws IOException {
     SlotMove move =
@@ -124,11 +148,11 @@ final class ArchivedCluster implements AutoCloseable {
     for (Group group : groups) {
       group.store.close();
     }
-    repository.close();
+    disk.close();
   }
 
-  final class Group {
-    final GroupArchive archive;
+  public final class Group {
+    public final GroupArchive archive;
     private final GroupId id;
     private final History history = History.createInitial(HistoryId.draw(new Random()));
     private RocksStateStore store;
@@ -141,17 +165,17 @@ final class ArchivedCluster implements AutoCloseable {
     private ArchiveWriter writer;
     private Duration disagreement = Duration.ZERO;
 
-    private Group(Path backups, GroupId id) throws IOException {
+    private Group(GroupId id) throws IOException {
       this.id = id;
-      archive = new GroupArchive(backups, id, history.id(), 0);
+      archive = new GroupArchive(repository.getDirectory(), id, history.id(), 0);
       ownership = SlotOwnership.createInitial(layout.getInitialSlots(id));
       store = createStore();
-      writer = ArchiveWriter.resumeArchive(archive, null, position);
+      writer = ArchiveWriter.startArchive(archive, position, EntryMark.NONE, MAX_SEGMENT_BYTES);
       commitEntry(0, _ -> {});
     }
 
     /** Commits a write whose logged clock is {@code seconds}. */
-    Group writeKey(String key, double seconds) throws IOException {
+    public Group writeKey(String key, double seconds) throws IOException {
       byte[] bytes = key.getBytes(UTF_8);
       commitEntry(
           seconds,
@@ -160,11 +184,10 @@ final class ArchivedCluster implements AutoCloseable {
     }
 
     /** Archives the new entries in a frame for each of {@code times}. */
-    Group archiveAt(double... times) throws IOException {
+    public Group archiveAt(double... times) throws IOException {
       for (double seconds : times) {
         long coveredMillis = toInstant(seconds).toEpochMilli();
-        writer.appendReply(
-            new ArchiveReply(null, List.copyOf(unarchivedEntries), coveredMillis, null));
+        writer.appendFrame(List.copyOf(unarchivedEntries), coveredMillis);
         archivedEntries.addAll(unarchivedEntries);
         unarchivedEntries.clear();
       }
@@ -172,33 +195,36 @@ final class ArchivedCluster implements AutoCloseable {
     }
 
     /** Commits the empty entry with which a leader starts its term. */
-    Group commitEmptyEntry() throws IOException {
+    public Group commitEmptyEntry() throws IOException {
       commitPayload(new byte[0]);
       return this;
     }
 
-    List<LogEntry> getArchivedEntries() {
-      return archivedEntries;
+    /** Loses the entries that are not archived, as when the log is compacted, and archives on. */
+    public Group skipEntries() throws IOException {
+      unarchivedEntries.clear();
+      writer = ArchiveWriter.startArchive(archive, position, EntryMark.NONE, MAX_SEGMENT_BYTES);
+      return this;
     }
 
-    ArchiveRequest createNextRequest() {
+    public ArchiveRequest createNextRequest() {
       return writer.createNextRequest();
     }
 
     /** Makes later entries have marks of {@code newWriterId}. */
-    Group setWriterId(long newWriterId) {
+    public Group setWriterId(long newWriterId) {
       writerId = newWriterId;
       return this;
     }
 
     /** Makes later entries have the versions of {@code epoch}, as a move from there does. */
-    Group enterEpoch(int epoch) {
+    public Group enterEpoch(int epoch) {
       versionHistory = history.advanceToEpoch(epoch, new Random(1));
       return this;
     }
 
     /** Loses the entries that are not archived, and reuses their positions. */
-    Group rollBackToArchive() throws IOException {
+    public Group rollBackToArchive() throws IOException {
       store.close();
       store = createStore();
       store.apply(archivedEntries);
@@ -208,32 +234,32 @@ final class ArchivedCluster implements AutoCloseable {
     }
 
     /** Sets how far the upper bound of later entries' times is above the given time. */
-    Group setClockDisagreement(Duration newDisagreement) {
+    public Group setClockDisagreement(Duration newDisagreement) {
       disagreement = newDisagreement;
       return this;
     }
 
-    void restartArchiver() throws IOException {
-      writer = ArchiveWriter.resumeArchive(archive, null, position);
+    public void restartArchiver() throws IOException {
+      writer = ArchiveWriter.tryResumeArchive(archive, MAX_SEGMENT_BYTES);
     }
 
-    boolean continuesBackup(String backupName) throws IOException {
-      return writer.continuesBackup(
-          repository.readManifest(backupName).findGroup(id).orElseThrow());
+    public boolean continuesBackup(String backupName) throws IOException {
+      return writer.continuesIndex(
+          repository.readManifest(backupName).findGroup(id).orElseThrow().position().index());
     }
 
-    SlotOwnership getOwnership() {
+    public SlotOwnership getOwnership() {
       return ownership;
     }
 
-    void setOwnership(SlotOwnership updated, double seconds) throws IOException {
+    public void setOwnership(SlotOwnership updated, double seconds) throws IOException {
       ownership = updated;
       commitEntry(seconds, keyspace -> keyspace.setOwnership(updated, SlotSet.ALL));
       archiveAt(seconds);
     }
 
-    /** Commits a confirmation that keeps {@code slots} as disputed. */
-    void storeDispute(SlotSet slots, double seconds) throws IOException {
+    /** Commits the row with which release 0.2.0 stored a dispute about {@code slots}. */
+    public Group storeDispute(SlotSet slots, double seconds) throws IOException {
       ownership = ownership.withNeedsConfirmation(false);
       commitEntry(
           seconds,
@@ -241,20 +267,13 @@ final class ArchivedCluster implements AutoCloseable {
             keyspace.setOwnership(ownership, slots);
             DisputeRow.createRow(slots, ownership).writeRow(keyspace);
           });
-    }
-
-    /** Commits the report that {@code claimant} owns {@code slots} too. */
-    Group logClaimant(GroupId claimant, SlotSet slots, double seconds) throws IOException {
-      commitEntry(
-          seconds, keyspace -> ReportedDisputeRow.writeRow(keyspace, Map.of(claimant, slots)));
       return this;
     }
 
     private RocksStateStore createStore() throws IOException {
       String directory = "store-" + UUID.randomUUID();
-      repository.getDisk().createDirectory(directory);
-      return (RocksStateStore)
-          RocksStoreFactory.createOffline().open(repository.getDisk(), directory);
+      disk.createDirectory(directory);
+      return (RocksStateStore) RocksStoreFactory.createOffline().open(disk, directory);
     }
 
     private void commitEntry(double seconds, Consumer<KeyspaceWriter> change) throws IOException {
@@ -285,7 +304,6 @@ final class ArchivedCluster implements AutoCloseable {
     }
 
     private GroupBackup copyStore(double seconds) throws IOException {
-      LocalDisk disk = repository.getDisk();
       String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, id);
       store.checkpoint(directory);
       List<BackupFile> files = new ArrayList<>();
@@ -299,7 +317,7 @@ final class ArchivedCluster implements AutoCloseable {
           layout.getMemberName(id, 0),
           history.id(),
           position,
-          null,
+          LoggedState.readMark(disk, directory),
           0,
           VersionEpochs.readEpoch(disk, directory),
           timeMillis,

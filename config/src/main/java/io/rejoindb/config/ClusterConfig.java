@@ -38,6 +38,13 @@ public final class ClusterConfig {
     checkTiming();
   }
 
+  private ClusterConfig(ClusterConfig original, ClusterLayout layout) {
+    file = original.file;
+    table = original.table;
+    clusterId = original.clusterId;
+    this.layout = layout;
+  }
+
   /**
    * Reads and validates {@code file}.
    *
@@ -113,6 +120,11 @@ public final class ClusterConfig {
   /** Returns these settings with the group changes that are on the disk now. */
   public ClusterConfig withCurrentLayout() {
     return new ClusterConfig(file, table);
+  }
+
+  /** Returns these settings with {@code newLayout}, and changes no file. */
+  public ClusterConfig withLayout(ClusterLayout newLayout) {
+    return new ClusterConfig(this, newLayout);
   }
 
   /** Returns the error for a cluster that has {@code group}, which these files lack. */

@@ -11,11 +11,10 @@ import java.time.Duration;
 import java.util.UUID;
 
 /**
- * Asks a {@link LogServer} for the committed entries that follow {@code after}.
+ * Asks a leader for the committed entries that follow {@code after}.
  *
  * @param mark that of the last data entry up to {@code after}, which tells it from the entry that a
- *     rolled-back group has at the same position. It is sent only if it is present, because builds
- *     without marks cannot parse it.
+ *     rolled-back group has at the same position. It is sent only if it is present.
  */
 public record ArchiveRequest(HistoryId historyId, LogPosition after, EntryMark mark) {
   /** Is of no history, so a leader answers with {@link ArchiveReply#logEnd}. */

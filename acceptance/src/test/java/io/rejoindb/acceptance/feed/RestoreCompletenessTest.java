@@ -15,14 +15,16 @@ import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.ProcessGateway;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.Observation;
-import io.rejoindb.backup.ClusterBackup;
-import io.rejoindb.backup.RestorePoint;
 import io.rejoindb.backup.export.RecordRestore;
 import io.rejoindb.backup.export.RecordSelection;
 import io.rejoindb.backup.export.RecordWriter;
+import io.rejoindb.backup.live.ClusterBackup;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.restore.BackupSource;
 import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -31,6 +33,7 @@ import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.cluster.PortRange;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.RandomAccessFile;
@@ -50,7 +53,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -118,21 +120,8 @@ class RestoreCompletenessTest {
             new RecordSelection(List.of(), ""),
             new RecordWriter.Options(true, 1000, 1, _ -> {}),
             clusters.createDirectory())
-        .restoreRecords(RestorePoint.select(backups, null));
+        .restoreRecords(selectBackup());
 
-    assertThat(client.execute(Commands.exists(HIGH_KEY))).isFalse();
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = "REJOINDB_EARLIER_LAUNCHER", matches = ".+")
-  void deleteOthersWorksBeforeTheFormatWithMoves() throws Exception {
-    startCluster(2, new Launcher(Path.of(System.getenv("REJOINDB_EARLIER_LAUNCHER"))));
-    client.execute(Commands.set(LOW_KEY, "1"));
-    createBackup();
-    client.execute(Commands.delete(LOW_KEY));
-    client.execute(Commands.set(HIGH_KEY, "1"));
-
-    assertThat(restoreRecords("--overwrite").output()).contains("1 written, 1 deleted");
     assertThat(client.execute(Commands.exists(HIGH_KEY))).isFalse();
   }
 
@@ -158,7 +147,7 @@ class RestoreCompletenessTest {
             new RecordWriter.Options(true, 1000, 1, _ -> {}),
             clusters.createDirectory());
 
-    assertThatThrownBy(() -> restore.restoreRecords(RestorePoint.select(backups, null)))
+    assertThatThrownBy(() -> restore.restoreRecords(selectBackup()))
         .hasMessageContaining("no status");
     assertThat(client.execute(Commands.exists(LOW_KEY))).isFalse();
   }
@@ -182,17 +171,46 @@ class RestoreCompletenessTest {
 
   @Test
   void anArchiverWhoseWriteHangsIsBehind() throws Exception {
-    startCluster(2, Cli.getLauncher());
-    Cli archiver = startArchiver();
-    // The archiver writes this file at a change of ownership, and a FIFO blocks until it is read.
-    try (Stream<Path> histories = Files.list(backups.resolve("archive/group-0"))) {
-      Path file = histories.findFirst().orElseThrow().resolve("ownership.partial");
-      assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
-    }
+    startCluster(1, Cli.getLauncher());
+    SyncFaults syncs = new SyncFaults(clusters.createDirectory());
+    Cli archiver =
+        clusters.closeLater(
+            new Cli(syncs.getLauncher(), "archive", configOption, "--directory=" + backups));
+    archiver.waitForOutput("Group 0: current");
 
-    Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
+    syncs.blockSyncs(archiver.getProcess().toHandle());
 
     archiver.waitForOutput("Group 0: behind");
+  }
+
+  @Test
+  void aRestoreWithoutATimeHasTheArchivedWrites() throws Exception {
+    startCluster(1, Cli.getLauncher());
+    Cli archiver = startArchiver();
+    writeKeys("order:", 100);
+    assertThat(exportAt(Instant.now())).hasLineCount(100);
+    archiver.getProcess().destroyForcibly().waitFor();
+    Path directory = clusters.createDirectory().resolve("restored");
+    int basePort = clusters.closeLater(PortRange.reserve(30)).getBasePort();
+
+    assertThat(
+            Cli.assertSucceeds(
+                "restore",
+                "--backup=" + backups,
+                "--directory=" + directory,
+                "--base-port=" + basePort))
+        .contains("backup-000001 and the archive up to");
+
+    LocalCluster restored =
+        clusters.closeLater(
+            LocalCluster.open(
+                ClusterConfig.load(directory.resolve(ClusterConfig.FILE_NAME)),
+                LocalOptions.create(Cli.getLauncher(), directory)));
+    restored.startAll();
+    assertThat(FeedTraffic.readRecords(clusters.connect(restored))).hasSize(100);
+    String firstBackup = "--backup=" + backups.resolve("backup-000001");
+    assertThat(exportRecords(firstBackup)).isEmpty();
+    assertThat(exportRecords(firstBackup, "--time=latest")).hasLineCount(100);
   }
 
   @Test
@@ -316,74 +334,7 @@ class RestoreCompletenessTest {
 
       assertThat(backup.waitForExit().exitCode()).isZero();
     }
-    assertThat(RestorePoint.select(backups, null).manifest().groups()).hasSize(2);
-  }
-
-  @Test
-  void aBackupCopiesAGroupAgainThatHasClaimedOrphanedSlots() throws Exception {
-    startCluster(3, Cli.getLauncher());
-    GroupId target = new GroupId(1);
-    MemberName survivor = findFollower(target);
-    cluster.kill(List.of(survivor));
-    Cli.assertSucceeds("move-slots", configOption, "--slots=0-99", "--to=1");
-    forceRecovery(target, survivor);
-
-    try (Cli backup = Cli.start("backup", configOption, "--directory=" + backups, "--timeout=2m")) {
-      backup.waitForOutput("exactly one owner of slots 0-99");
-      Cli.assertSucceeds("claim-slots", configOption, "--group=2", "--orphaned-slots=0-99");
-
-      assertThat(backup.waitForExit().exitCode()).isZero();
-    }
-  }
-
-  @Test
-  void aBackupWaitsWhileAnotherGroupRetainsTheNewerRowsOfDisputedSlots() throws Exception {
-    startCluster(3, Cli.getLauncher());
-    GroupId target = new GroupId(1);
-    // The recovered claimant would yield to a target that had answered its claim.
-    cluster.kill(cluster.getLayout().getMembers(target));
-    cluster.kill(cluster.getLayout().getMembers(new GroupId(2)));
-    Cli.assertSucceeds(
-        "claim-slots",
-        configOption,
-        "--group=0",
-        "--lost-group=1",
-        "--lost-group=2",
-        "--orphaned-slots=" + cluster.getLayout().getInitialSlots(new GroupId(2)).getFirst());
-    cluster.start(cluster.getLayout().getMembers(target));
-    cluster.waitUntil(target, status -> status.voterCount() == cluster.getLayout().groupSize());
-    Cli.assertSucceeds("remove-group", configOption, "--group=2");
-    MemberName survivor = killLeader(GROUP);
-    Cli.assertSucceeds("move-slots", configOption, "--slots=12000-12099", "--to=1");
-    forceRecovery(target, killLeader(target), "--lost-member=" + survivor);
-    forceRecovery(GROUP, survivor);
-    cluster.waitUntil(target, status -> status.voterCount() == cluster.getLayout().groupSize());
-    forceRecovery(target, killLeader(target));
-
-    try (Cli backup = Cli.start("backup", configOption, "--directory=" + backups, "--timeout=2m")) {
-      backup.waitForOutput("slots 12000-12099 and the end of their dispute");
-      Cli.assertSucceeds("claim-slots", configOption, "--group=0", "--resolve-disputes");
-      Cli.assertSucceeds("claim-slots", configOption, "--group=1", "--orphaned-slots=12000-12099");
-
-      assertThat(backup.waitForExit().exitCode()).isZero();
-    }
-  }
-
-  @Test
-  void aBackupDoesNotOmitAStoppedClaimant() throws Exception {
-    startCluster(1, Cli.getLauncher());
-    cluster.addGroups(2);
-    cluster.kill(cluster.getLayout().getMembers(GROUP));
-    Cli.assertSucceeds(
-        "claim-slots", configOption, "--group=1", "--lost-group=0", "--orphaned-slots=0-9");
-    cluster.start(cluster.getLayout().getMembers(GROUP));
-    Conditions.waitUntil(
-        "the dispute", () -> !cluster.getAdmin().observeGroup(GROUP).getDisputedSlots().isEmpty());
-    cluster.kill(cluster.getLayout().getMembers(new GroupId(1)));
-
-    Cli.Result result = Cli.run("backup", configOption, "--directory=" + backups, "--timeout=3s");
-
-    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+    assertThat(selectBackup().manifest().groups()).hasSize(2);
   }
 
   @Test
@@ -640,51 +591,6 @@ class RestoreCompletenessTest {
     assertRollbackMixesNoLogs(hasOnlyBackup, newKeyCount);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  @EnabledIfEnvironmentVariable(named = "REJOINDB_PREVIOUS_LAUNCHER", matches = ".+")
-  void aRollbackOfAGroupWithoutMarksDoesNotMixTwoLogs(boolean hasOnlyBackup) throws Exception {
-    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_PREVIOUS_LAUNCHER"))));
-    assertRollbackMixesNoLogs(hasOnlyBackup, 60);
-  }
-
-  @Test
-  @EnabledIfEnvironmentVariable(named = "REJOINDB_PREVIOUS_LAUNCHER", matches = ".+")
-  void aRestartOfAGroupWithoutMarksIsNoRollback() throws Exception {
-    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_PREVIOUS_LAUNCHER"))));
-    writeKeys("initial:", 5);
-    createBackup();
-    for (int round = 1; round <= 2; round++) {
-      cluster.killAll();
-      cluster.startAll();
-      cluster.waitUntilHealthy();
-      writeKeys(round + ":", 5);
-      Instant unarchivedTime = Instant.now();
-      Cli archiver = startArchiver();
-
-      assertThat(exportAt(unarchivedTime)).hasLineCount(5 + 5 * round);
-      archiver.getProcess().destroyForcibly().waitFor();
-    }
-  }
-
-  /** The markers of {@code verify} take the position of the lost write, and have no clock. */
-  @Test
-  @EnabledIfEnvironmentVariable(named = "REJOINDB_PREVIOUS_LAUNCHER", matches = ".+")
-  void aBackupWithoutMarksIsNotContinuedByEntriesWithoutData() throws Exception {
-    startCluster(1, new Launcher(Path.of(System.getenv("REJOINDB_PREVIOUS_LAUNCHER"))));
-    Map<MemberName, Path> copies = restartWithCopiedVolumes();
-    writeKeys("lost:", 1);
-    createBackup();
-    rollBackVolumes(copies);
-    for (int count = 0; count < 5; count++) {
-      Cli.run("verify", configOption);
-    }
-
-    startArchiver();
-
-    assertThat(exportAt(Instant.now())).doesNotContain("lost:").hasLineCount(1);
-  }
-
   /** Writes one key first, and returns the copies. */
   private Map<MemberName, Path> restartWithCopiedVolumes() throws Exception {
     client.execute(Commands.set(LOW_KEY, "1"));
@@ -738,7 +644,7 @@ class RestoreCompletenessTest {
   }
 
   @Test
-  void theArchiverReportsAGroupOfItsBackupThatItsConfigurationLacks() throws Exception {
+  void theArchiverFollowsAGroupThatItsConfigurationLacks() throws Exception {
     startCluster(1, Cli.getLauncher());
     Path configFile = cluster.getConfig().getFile().toAbsolutePath();
     Path outdatedConfig =
@@ -747,27 +653,20 @@ class RestoreCompletenessTest {
       Files.createSymbolicLink(
           outdatedConfig.resolveSibling(name), configFile.resolveSibling(name));
     }
-    cluster.addGroups(2);
-    createBackup();
 
     try (Cli archiver = Cli.start("archive", "--config", outdatedConfig, "--directory", backups)) {
-      archiver.waitForOutput("Group 0: the backup has group 1, which group-changes lacks");
+      archiver.waitForOutput("Group 0: current");
+      cluster.addGroups(2);
+      Cli.assertSucceeds("move-slots", configOption, "--slots=8192-16383", "--to=1");
+      client.execute(Commands.set(HIGH_KEY, "1"));
+      Instant time = Instant.now();
+
+      archiver.waitForOutput("Group 1: current");
+      assertThat(exportAt(time)).isEmpty();
+      Path directory = clusters.createDirectory();
+      assertThat(runExport(directory, "--backup=" + backups).exitCode()).isZero();
+      assertThat(directory.resolve("group-1.jsonl")).content().contains(HIGH_KEY);
     }
-  }
-
-  @Test
-  void theArchiverReportsAGapWhileTwoGroupsOwnASlot() throws Exception {
-    startCluster(2, Cli.getLauncher());
-    Cli archiver = startArchiver();
-    List<MemberName> lostMembers = cluster.getLayout().getMembers(new GroupId(1));
-    cluster.kill(lostMembers);
-
-    Cli.assertSucceeds(
-        "claim-slots", configOption, "--group=0", "--lost-group=1", "--orphaned-slots=9000-9099");
-    cluster.start(lostMembers);
-
-    archiver.waitForOutput("Group 0: GAP: slots 9000-9099 have no single owner");
-    archiver.waitForOutput("Group 1: GAP: slots 9000-9099 have no single owner");
   }
 
   @Test
@@ -886,6 +785,10 @@ class RestoreCompletenessTest {
     }
   }
 
+  private RestorePoint selectBackup() throws Exception {
+    return clusters.closeLater(BackupSource.open(backups)).getPoints().selectBackup();
+  }
+
   private Cli startArchiver() throws Exception {
     return PointInTimeRestoreTest.startArchiver(clusters, cluster, backups);
   }
@@ -899,14 +802,6 @@ class RestoreCompletenessTest {
     var _ =
         ClusterBackup.createBackup(
             admin, backups, new ClusterBackup.Options(1, 1L << 30, LocalCluster.TIMEOUT, progress));
-  }
-
-  /** Returns the killed member, whose log has every committed entry of {@code group}. */
-  private MemberName killLeader(GroupId group) throws Exception {
-    MemberName leader = cluster.waitForLeader(group);
-    cluster.kill(List.of(leader));
-    cluster.waitForLeader(group);
-    return leader;
   }
 
   /** Returns the member that a first backup takes as its source. */

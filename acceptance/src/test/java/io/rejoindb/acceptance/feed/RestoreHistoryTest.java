@@ -7,9 +7,11 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.ClockFaults;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.admin.AdminException;
-import io.rejoindb.backup.OwnershipEvent;
-import io.rejoindb.backup.RestorePoint;
-import io.rejoindb.backup.RestoredStore;
+import io.rejoindb.backup.archive.OwnershipEvent;
+import io.rejoindb.backup.point.OwnerAlignment;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.restore.BackupSource;
+import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
@@ -129,7 +131,7 @@ class RestoreHistoryTest {
   private boolean tryCheckTime(long timeMillis) throws IOException {
     RestorePoint point;
     try {
-      point = selectPoint(timeMillis).alignToOwners(SlotSet.ALL);
+      point = OwnerAlignment.alignPoint(selectPoint(timeMillis), SlotSet.ALL, List.of());
     } catch (AdminException refusal) {
       assertThat(refusal).hasMessageContaining("no single owner");
       return false;
@@ -140,8 +142,8 @@ class RestoreHistoryTest {
         store.scanRecords(SlotSet.ALL, new byte[0], write -> mirror.applyChanges(List.of(write)));
       }
     }
-    assertThat(point.time().toEpochMilli()).isBetween(timeMillis - 1000, timeMillis);
-    assertHistory(mirror.getRecords(), point, point.time().toEpochMilli());
+    assertThat(point.getCompleteTime().toEpochMilli()).isBetween(timeMillis - 1000, timeMillis);
+    assertHistory(mirror.getRecords(), point, point.getCompleteTime().toEpochMilli());
     return true;
   }
 
@@ -165,7 +167,7 @@ class RestoreHistoryTest {
       consumer.catchUp();
       assertHistory(
           consumer.getRecords(),
-          selectPoint(timeMillis).alignToOwners(SlotSet.ALL),
+          OwnerAlignment.alignPoint(selectPoint(timeMillis), SlotSet.ALL, List.of()),
           Long.MAX_VALUE / 2);
       assertThatThrownBy(() -> client.resumeFeed(cursor).poll(LocalCluster.TIMEOUT))
           .hasMessageStartingWith("CURSORINVALID");
@@ -195,7 +197,7 @@ class RestoreHistoryTest {
 
   private void assertHistory(
       Map<String, MirroredRecord> records, RestorePoint point, long expiredMillis) {
-    long timeMillis = point.time().toEpochMilli();
+    long timeMillis = point.getCompleteTime().toEpochMilli();
     long skewMillis = Math.abs(SKEW_MILLIS);
     writers.forEach(writer ->
         writer.assertState(
@@ -206,6 +208,9 @@ class RestoreHistoryTest {
   }
 
   private RestorePoint selectPoint(long timeMillis) throws IOException {
-    return RestorePoint.select(backups, Instant.ofEpochMilli(timeMillis));
+    return clusters
+        .closeLater(BackupSource.open(backups))
+        .getPoints()
+        .selectTime(Instant.ofEpochMilli(timeMillis));
   }
 }

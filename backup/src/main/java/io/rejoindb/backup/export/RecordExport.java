@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Parallel;
-import io.rejoindb.backup.ClusterBackup;
-import io.rejoindb.backup.RestorePoint;
-import io.rejoindb.backup.RestoredStore;
+import io.rejoindb.backup.live.ClusterBackup;
+import io.rejoindb.backup.point.ReplayLimit;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.restore.BackupSource;
+import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.model.GroupId;
@@ -48,16 +50,26 @@ public record RecordExport(
       deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
       String backupName = ClusterBackup.createBackup(admin, snapshot, options).name();
       deleteMatches(snapshot, file -> !file.equals(backupName));
-      return writeFiles(source, RestorePoint.select(snapshot, null));
+      try (BackupSource backups = BackupSource.open(snapshot)) {
+        return writeFiles(source, backups.getPoints().selectBackup());
+      }
     }
   }
 
   /** Exports an earlier state, and returns the names of the files. */
   public Set<String> exportPoint(RestorePoint requestedPoint) throws IOException {
     RestorePoint point = selection.alignPoint(requestedPoint);
+    // The archive may have grown since an interrupted run, whose files are then outdated.
+    boolean isLatest =
+        point.limit() instanceof ReplayLimit.Ends && !point.limit().equals(ReplayLimit.NONE);
     String source =
-        "%s, started at %s".formatted(point.describeState(), point.manifest().startedAt());
+        isLatest
+            ? "the archive of cluster " + point.manifest().clusterId()
+            : "%s, started at %s".formatted(point.describeState(), point.manifest().startedAt());
     try (LocalDisk _ = beginExport(source)) {
+      if (isLatest) {
+        deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
+      }
       options.progress().accept("Exporting " + point.describeState());
       return writeFiles(source, point);
     }

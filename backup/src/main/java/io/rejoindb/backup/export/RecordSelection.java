@@ -2,7 +2,8 @@ package io.rejoindb.backup.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.rejoindb.backup.RestorePoint;
+import io.rejoindb.backup.point.OwnerAlignment;
+import io.rejoindb.backup.point.RestorePoint;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.resp.HashSlots;
@@ -33,7 +34,7 @@ public record RecordSelection(List<GroupId> groups, String prefix) {
     for (GroupId group : groups) {
       var _ = point.getBackup(group);
     }
-    return point.alignToOwners(getSlots(), groups);
+    return OwnerAlignment.alignPoint(point, getSlots(), groups);
   }
 
   List<GroupId> listGroups(RestorePoint point) throws IOException {

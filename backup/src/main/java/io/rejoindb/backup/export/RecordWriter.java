@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
-import io.rejoindb.backup.RateLimiter;
+import io.rejoindb.backup.live.RateLimiter;
 import io.rejoindb.client.Command;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.RejoinException;

@@ -1,6 +1,6 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.backup.ClusterArchiver;
+import io.rejoindb.backup.live.ClusterArchiver;
 import io.rejoindb.cli.options.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.rejoindb.cli.backup;
 
 import io.rejoindb.admin.status.StatusText;
-import io.rejoindb.backup.BackupManifest;
-import io.rejoindb.backup.ClusterBackup;
+import io.rejoindb.backup.live.ClusterBackup;
+import io.rejoindb.backup.repository.BackupManifest;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.backup.ClusterBackup;
+import io.rejoindb.backup.live.ClusterBackup;
 import io.rejoindb.cli.options.PositiveIntegerConverter;
 import java.time.Duration;
 import java.util.function.Consumer;

@@ -3,6 +3,7 @@ package io.rejoindb.cli.backup;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.backup.export.RecordExport;
+import io.rejoindb.backup.restore.BackupSource;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.ClusterConfig;
@@ -62,7 +63,9 @@ public final class ExportCommand implements Callable<Integer> {
             directory, selection.createSelection(), copy.createOptions(report::printProgress));
     Set<String> fileNames;
     if (source.point != null) {
-      fileNames = export.exportPoint(source.point.selectPoint());
+      try (BackupSource backups = source.point.openSource()) {
+        fileNames = export.exportPoint(source.point.selectPoint(backups));
+      }
     } else {
       AdminClient admin =
           AdminClient.open(ClusterConfig.load(source.configFile), null, REQUEST_TIMEOUT);

@@ -2,7 +2,8 @@ package io.rejoindb.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.rejoindb.backup.ClusterRestore;
+import io.rejoindb.backup.restore.BackupSource;
+import io.rejoindb.backup.restore.ClusterRestore;
 import io.rejoindb.cli.options.BasePortOption;
 import io.rejoindb.cli.options.PositiveIntegerConverter;
 import io.rejoindb.cli.options.ReportOptions;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "restore",
     description = {
-      "Create a cluster with a new identity from a backup.",
+      "Create a cluster with a new identity from a backup and its archive.",
       "Writes a configuration, and a volume for each data member in DIRECTORY/volumes. Start every member on its volume, and witnesses on empty ones; do not run init."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -75,12 +76,13 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PortableSettings settings =
         settingsFile == null ? null : PortableSettings.copyFrom(ClusterConfig.load(settingsFile));
-    ClusterRestore.Result result =
-        ClusterRestore.restoreCluster(
-            point.selectPoint(),
-            directory,
-            new ClusterRestore.Options(
-                name, settings, basePort.value, !skipsVolumes, parallelism, report::printProgress));
+    ClusterRestore.Options options =
+        new ClusterRestore.Options(
+            name, settings, basePort.value, !skipsVolumes, parallelism, report::printProgress);
+    ClusterRestore.Result result;
+    try (BackupSource backups = point.openSource()) {
+      result = ClusterRestore.restoreCluster(point.selectPoint(backups), directory, options);
+    }
     Restored restored =
         new Restored(
             result.config().getClusterId(),

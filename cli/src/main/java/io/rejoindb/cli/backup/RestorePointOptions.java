@@ -1,14 +1,13 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.backup.RestorePoint;
-import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.point.RestorePoints;
+import io.rejoindb.backup.restore.BackupSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -17,41 +16,50 @@ import picocli.CommandLine.TypeConversionException;
 /** {@code --backup} and {@code --time}. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RestorePointOptions {
+  /** Selects a point, as {@code --time} says. */
+  interface Selector {
+    RestorePoint selectPoint(RestorePoints points) throws IOException;
+  }
+
   @Option(
       names = "--backup",
       required = true,
       paramLabel = "DIRECTORY",
-      description = "One backup, or the directory of all backups to take the latest.")
+      description = "The directory of all backups and the archive, or one backup in it.")
   Path backup;
 
   @Option(
       names = "--time",
       converter = TimeConverter.class,
       paramLabel = "TIME",
-      description = "Replay the archive up to this time, such as 2027-01-08T14:30:00+01:00.")
-  @Nullable Instant time;
-
-  @Option(
-      names = "--no-claims-by",
-      split = ",",
-      paramLabel = "ID",
       description =
-          "Assert that claim-slots gave these groups no slots between the end of their archives and --time.")
-  List<GroupId> nonClaimants = new ArrayList<>();
+          "Replay the archive up to this time, such as 2027-01-08T14:30:00+01:00, or to its end with"
+              + " 'latest'. That is the default, unless --backup names one backup.")
+  @Nullable Selector selector;
 
-  RestorePoint selectPoint() throws IOException {
-    return RestorePoint.select(backup, time).withNonClaimants(nonClaimants);
+  BackupSource openSource() throws IOException {
+    return BackupSource.open(backup);
   }
 
-  static final class TimeConverter implements ITypeConverter<Instant> {
+  RestorePoint selectPoint(BackupSource source) throws IOException {
+    RestorePoints points = source.getPoints();
+    return selector == null ? points.selectDefault() : selector.selectPoint(points);
+  }
+
+  static final class TimeConverter implements ITypeConverter<Selector> {
     @Override
-    public Instant convert(String text) {
+    public Selector convert(String text) {
+      if (text.strip().equalsIgnoreCase("latest")) {
+        return RestorePoints::selectLatest;
+      }
       try {
-        return Instant.ofEpochMilli(
-            OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant().toEpochMilli());
+        Instant time =
+            Instant.ofEpochMilli(
+                OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant().toEpochMilli());
+        return points -> points.selectTime(time);
       } catch (DateTimeParseException | ArithmeticException _) {
         throw new TypeConversionException(
-            "expected a time with its zone, such as 2027-01-08T13:30:00Z, but got \""
+            "expected latest, or a time with its zone, such as 2027-01-08T13:30:00Z, but got \""
                 + text
                 + "\"");
       }

@@ -1,10 +1,11 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.backup.BackupManifest;
-import io.rejoindb.backup.RestorePoint;
 import io.rejoindb.backup.export.RecordRestore;
 import io.rejoindb.backup.export.RecordSelection;
 import io.rejoindb.backup.export.WriteCounts;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.repository.BackupManifest;
+import io.rejoindb.backup.restore.BackupSource;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
@@ -49,9 +50,10 @@ public final class RestoreRecordsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterConfig config = write.cluster.configOption.loadConfig();
     RecordSelection selectedRecords = selection.createSelection();
-    RestorePoint selectedPoint = point.selectPoint();
-    checkSourceCluster(selectedPoint, config.getClusterId());
-    try (RejoinClient client = write.connect(config)) {
+    try (BackupSource backups = point.openSource();
+        RejoinClient client = write.connect(config)) {
+      RestorePoint selectedPoint = point.selectPoint(backups);
+      checkSourceCluster(selectedPoint, config.getClusterId());
       WriteCounts counts =
           new RecordRestore(
                   client,

@@ -1,8 +1,10 @@
 package io.rejoindb.cli.backup;
 
-import io.rejoindb.backup.MemberRestore;
+import io.rejoindb.backup.restore.BackupSource;
+import io.rejoindb.backup.restore.MemberRestore;
 import io.rejoindb.cli.options.ConfigOption;
 import io.rejoindb.cli.options.ReportOptions;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,11 +46,13 @@ public final class RestoreVolumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    String state =
-        MemberRestore.restoreVolume(
-                configOption.loadConfig(), backups, name, volume, workDirectory.value)
-            .describeState();
-    report.printReport(Map.of("state", state), "Restored %s from %s.".formatted(name, state));
-    return 0;
+    ClusterConfig config = configOption.loadConfig();
+    try (BackupSource source = BackupSource.open(backups)) {
+      String state =
+          MemberRestore.restoreVolume(config, source.getPoints(), name, volume, workDirectory.value)
+              .describeState();
+      report.printReport(Map.of("state", state), "Restored %s from %s.".formatted(name, state));
+      return 0;
+    }
   }
 }

@@ -1,0 +1,2 @@
+/** The files of the log archive. Deterministic. */
+package io.rejoindb.backup.archive;

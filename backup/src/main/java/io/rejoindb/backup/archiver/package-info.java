@@ -1,0 +1,2 @@
+/** Decides what the archiver requests, writes and reports. Deterministic. */
+package io.rejoindb.backup.archiver;

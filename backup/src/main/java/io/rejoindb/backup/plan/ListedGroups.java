@@ -1,0 +1,54 @@
+package io.rejoindb.backup.plan;
+
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupChanges;
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.GroupId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds the groups of a cluster in their logs, since any {@code group-changes} may be outdated. */
+public final class ListedGroups {
+  private ListedGroups() {}
+
+  /**
+   * Returns the layout of the groups that have one of {@code logs}, that those logs name, or whose
+   * ids are below {@code minIdLimit}. It omits the later additions of {@code configured}, which
+   * cannot have slots.
+   */
+  public static ClusterLayout resolveLayout(
+      ClusterLayout configured,
+      int minIdLimit,
+      Collection<Map.Entry<GroupId, SlotOwnership>> logs) {
+    Set<GroupId> removedGroups = new TreeSet<>(configured.changes().removedGroups());
+    Set<GroupId> namedGroups = new TreeSet<>();
+    int idLimit = minIdLimit;
+    for (Map.Entry<GroupId, SlotOwnership> log : logs) {
+      SlotOwnership ownership = log.getValue();
+      namedGroups.add(log.getKey());
+      // BALLOT
+      ownership.assignments().stream()
+          .map(SlotAssignment::recipient)
+          .filter(Objects::nonNull)
+          .forEach(namedGroups::add);
+    }
+    namedGroups.addAll(removedGroups);
+    for (GroupId group : namedGroups) {
+      idLimit = Math.max(idLimit, group.value() + 1);
+    }
+    List<Integer> additionSizes = new ArrayList<>();
+    Iterator<Integer> configuredSizes = configured.changes().additionSizes().iterator();
+    for (int count = configured.initialGroupCount(); count < idLimit; ) {
+      additionSizes.add(configuredSizes.hasNext() ? configuredSizes.next() : idLimit - count);
+      count += additionSizes.getLast();
+    }
+    return configured.withChanges(new GroupChanges(additionSizes, removedGroups));
+  }
+}

@@ -1,0 +1,2 @@
+/** Writes a restore point to stores, volumes and a new cluster. */
+package io.rejoindb.backup.restore;

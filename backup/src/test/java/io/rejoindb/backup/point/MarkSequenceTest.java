@@ -1,0 +1,78 @@
+package io.rejoindb.backup.point;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.backup.ArchivedCluster;
+import io.rejoindb.backup.restore.RestoredStore;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.records.keyspace.EntryMark;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive has the entries of another writer at the positions of a backup's last entries. */
+class MarkSequenceTest {
+  @TempDir Path backups;
+  @TempDir Path workDirectory;
+  private ArchivedCluster cluster;
+  private ArchivedCluster.Group group;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new ArchivedCluster(backups, new ClusterLayout("orders", 1, 3, 0));
+    group = cluster.getGroup(0);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aBackupOfLostEntriesIsNotContinued() throws IOException {
+    assertRollbackIsRefused(1, 2);
+  }
+
+  @Test
+  void aBackupOfLostEntriesWithoutMarksIsNotContinued() throws IOException {
+    assertRollbackIsRefused(0, 0);
+  }
+
+  private void assertRollbackIsRefused(long lostWriterId, long newWriterId) throws IOException {
+    group.setWriterId(lostWriterId).writeKey("first", 1).archiveAt(1).writeKey("lost", 2);
+    cluster.createBackup(3);
+    group.rollBackToArchive().setWriterId(newWriterId).writeKey("new", 4).archiveAt(6);
+
+    assertThatThrownBy(() -> restoreGroup(5)).hasMessageContaining("was rolled back");
+  }
+
+  @Test
+  void aChangeOfTheWriterIsNoRollback() throws IOException {
+    group.setWriterId(1).writeKey("second", 2);
+    cluster.createBackup(3);
+    group.setWriterId(2).writeKey("third", 4).archiveAt(6);
+
+    assertThatCode(() -> restoreGroup(5)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void theNextRequestHasTheLastMarkAfterAnElectionAndARestart() throws IOException {
+    group.setWriterId(1).writeKey("first", 1).commitEmptyEntry().archiveAt(2);
+    assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 1));
+
+    group.restartArchiver();
+    group.archiveAt(3).restartArchiver();
+    assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 1));
+  }
+
+  private void restoreGroup(double seconds) throws IOException {
+    RestorePoint point = cluster.selectTime(seconds);
+    RestoredStore.open(point, new GroupId(0), workDirectory).close();
+  }
+}

@@ -1,0 +1,295 @@
+package io.rejoindb.backup.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.backup.ArchivedCluster;
+import io.rejoindb.backup.export.RecordExport;
+import io.rejoindb.backup.export.RecordSelection;
+import io.rejoindb.backup.live.ClusterBackup;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.Directories;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.storage.StorageOptions;
+import io.rejoindb.storage.VolumeInspector;
+import io.rejoindb.storage.VolumeReport;
+import io.rejoindb.store.rocks.RocksStoreFactory;
+import io.rejoindb.testbed.cluster.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Restores single groups, while slots move from group 0 to the added group 2. */
+class MovedSlotsRestoreTest {
+  private static final SlotSet MOVED_SLOTS = SlotSet.ofRange(3000, 3999);
+
+  @TempDir Path backups;
+  @TempDir Path directory;
+  private ArchivedCluster cluster;
+  private final List<String> progressLines = new ArrayList<>();
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new ArchivedCluster(backups, new ClusterLayout("orders", 2, 3, 0).withAddedGroups(1));
+    cluster.getGroup(0).writeKey("{b}moved", 1);
+    archiveAllGroups(2);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theTimeMovesBackAlikeForEachNamedGroup() throws IOException {
+    moveSlots(5.5);
+
+    assertThat(exportGroups(5.2, 0)).contains("{b}moved");
+    assertThat(exportGroups(5.2, 1)).isEmpty();
+    assertThat(exportGroups(5.2, 0, 1, 2)).contains("{b}moved");
+    assertThat(progressLines)
+        .filteredOn(line -> line.startsWith("Exporting"))
+        .hasSize(3)
+        .allMatch(line -> line.endsWith(ArchivedCluster.toInstant(4.999).toString()));
+  }
+
+  @Test
+  void aTimeIsRefusedWhileTheOnlyOwnerDisputesItsSlots() throws IOException {
+    cluster.getGroup(0).storeDispute(MOVED_SLOTS, 5);
+    cluster.getGroup(0).storeDispute(SlotSet.EMPTY, 8);
+    archiveAllGroups(10);
+
+    assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("3000-3999 are disputed");
+    assertThat(exportGroups(7, 1)).isEmpty();
+    assertThat(exportGroups(4)).contains("{b}moved");
+    assertThat(exportGroups(9)).contains("{b}moved");
+  }
+
+  @Test
+  void anUnconfirmedCopyCountsAsASecondOwner() throws IOException {
+    ArchivedCluster.Group recovered = cluster.getGroup(0);
+    recovered.setOwnership(recovered.getOwnership().withNeedsConfirmation(true), 3);
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(1), cluster.getGroup(2), 4, 4);
+    archiveAllGroups(10);
+
+    assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("have no single owner");
+  }
+
+  @Test
+  void aLongMoveIsRefusedOnlyForItsGroups() throws IOException {
+    moveSlots(8);
+
+    assertThatThrownBy(() -> exportGroups(7, 0))
+        .hasMessageContaining("3000-3999 have no single owner");
+    assertThatThrownBy(() -> exportGroups(7, 2))
+        .hasMessageContaining("3000-3999 have no single owner");
+    assertThat(exportGroups(7, 1)).isEmpty();
+  }
+
+  @Test
+  void aVolumeIsNotRestoredFromACopyThatEndsBeforeTheGroupGotSlots() throws IOException {
+    Path outdatedCopy = directory.resolve("copy");
+    Directories.copyTree(backups, outdatedCopy);
+    moveSlots(5.5);
+    try (PortRange unusedPorts = PortRange.reserve(64)) {
+      ClusterConfig config = restoreConfig(unusedPorts.getBasePort());
+
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .hasMessageContaining("the archive of group 2 does not cover");
+      assertThat(restoreVolume(config, backups)).isNotEmptyDirectory();
+
+      Path plan = config.getFile().resolveSibling(MemberRestore.FILE_NAME);
+      Files.writeString(plan, Files.readString(plan).replace("ownership_revisions", "unknown"));
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .as("with the file of an earlier release")
+          .hasMessageContaining("the archive of group 2 does not cover");
+    }
+  }
+
+  @Test
+  void volumesOfTheLatestPointHaveOneIndexAlthoughTheArchiveGrows() throws IOException {
+    Path outdatedCopy = directory.resolve("copy");
+    moveSlots(5);
+    Directories.copyTree(backups, outdatedCopy);
+    cluster.getGroup(2).writeKey("{b}included", 11).archiveAt(12);
+    try (PortRange unusedPorts = PortRange.reserve(64)) {
+      ClusterConfig config =
+          restoreConfig(unusedPorts.getBasePort(), cluster.getPoints().selectDefault());
+      LogIndex firstIndex = readLastIndex(restoreVolume(config, backups));
+      cluster.getGroup(2).writeKey("{b}later", 13).archiveAt(14);
+
+      assertThat(readLastIndex(restoreVolume(config, backups))).isEqualTo(firstIndex);
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .hasMessageContaining("the archive of group 2 does not cover");
+    }
+  }
+
+  private static LogIndex readLastIndex(Path volume) throws IOException {
+    try (LocalDisk disk = LocalDisk.lock(volume)) {
+      return VolumeInspector.inspectVolume(
+              disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT)
+          .log()
+          .lastIndex();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10})
+  void volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex(int archiveEndSeconds)
+      throws IOException {
+    Path outdatedCopy = directory.resolve("copy");
+    Directories.copyTree(backups, outdatedCopy);
+    cluster.getGroup(0).archiveAt(10);
+    cluster.getGroup(1).archiveAt(10);
+    cluster.getGroup(2).commitEmptyEntry().archiveAt(3, archiveEndSeconds);
+    try (PortRange unusedPorts = PortRange.reserve(64)) {
+      ClusterConfig config = restoreConfig(unusedPorts.getBasePort());
+
+      assertThatThrownBy(() -> restoreVolume(config, outdatedCopy))
+          .hasMessageContaining("the archive of group 2");
+      assertThat(restoreVolume(config, backups)).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aGroupThatSlotsPassedThroughAfterTheBackupIsRestoredAsRemoved() throws IOException {
+    GroupId laterGroup = new GroupId(3);
+    ArchivedCluster.Group source = cluster.getGroup(0);
+    ArchivedCluster.Group target = cluster.getGroup(1);
+    source.setOwnership(source.getOwnership().assignSlots(MOVED_SLOTS, 1, laterGroup), 3);
+    target.setOwnership(target.getOwnership().assignSlots(MOVED_SLOTS, 2, null), 5);
+    archiveAllGroups(10);
+
+    ClusterLayout layout = restoreConfig(Ports.DEFAULT_BASE_PORT).getLayout();
+
+    assertThat(layout.isRemoved(laterGroup)).isTrue();
+    assertThat(layout.getGroups()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The owners are compared by unaligned clocks",
+      withExceptions = AdminException.class)
+  void aTimeIsRestoredWhileSlotsMoveToAGroupWhoseClockIsTwoSecondsBehind() throws IOException {
+    moveSlots(3);
+
+    assertThat(exportGroups(4.5)).contains("{b}moved");
+  }
+
+  /** The target's write from before the time builds on the source's from over a second after it. */
+  @Test
+  void aTimeWithoutARightStateIsRefused() throws IOException {
+    cluster.getGroup(0).writeKey("{b}late", 5.9);
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), cluster.getGroup(2), 6, 3);
+    cluster.getGroup(2).writeKey("{b}late", 3).writeKey("{b}acknowledged", 3.1);
+    archiveAllGroups(10);
+
+    assertThatThrownBy(() -> exportGroups(4.5, 0, 2)).hasMessageContaining("have no single owner");
+  }
+
+  @Test
+  void aTimeIsRestoredBetweenTheAdditionOfAGroupAndTheNextBackup() throws IOException {
+    ArchivedCluster.Group added = cluster.addGroup();
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), added, 5, 5);
+    added.writeKey("{b}later", 6).archiveAt(10);
+    archiveAllGroups(10);
+
+    assertThat(exportGroups(7)).contains("{b}later");
+  }
+
+  @Test
+  void anAddedGroupOfAnEarlierClusterInTheDirectoryIsIgnored() throws IOException {
+    Path earlierBackups = Files.createDirectory(directory.resolve("earlier"));
+    try (var earlier = new ArchivedCluster(earlierBackups, new ClusterLayout("orders", 3, 3, 0))) {
+      earlier.moveSlots(MOVED_SLOTS, earlier.getGroup(0), earlier.addGroup(), 1, 1);
+    }
+    Directories.copyTree(
+        earlierBackups.resolve("archive/group-3"), backups.resolve("archive/group-3"));
+    cluster.createBackup(3);
+    archiveAllGroups(10);
+
+    assertThat(exportGroups(7)).contains("{b}moved");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void aRestoredGroupStartsAboveTheEpochOfAnotherGroup(int backupSeconds) throws IOException {
+    cluster.getGroup(1).enterEpoch(2).writeKey("{a}recovered", backupSeconds);
+    cluster.createBackup(backupSeconds);
+    archiveAllGroups(10);
+
+    try (PortRange unusedPorts = PortRange.reserve(64);
+        LocalDisk disk =
+            LocalDisk.lock(restoreVolume(restoreConfig(unusedPorts.getBasePort()), backups))) {
+      VolumeReport report =
+          VolumeInspector.inspectVolume(
+              disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
+      assertThat(report.states().get(new GroupId(2)).history().epoch()).isEqualTo(3);
+    }
+  }
+
+  private ClusterConfig restoreConfig(int basePort) throws IOException {
+    return restoreConfig(basePort, cluster.selectTime(7));
+  }
+
+  private ClusterConfig restoreConfig(int basePort, RestorePoint point) throws IOException {
+    return ClusterRestore.restoreCluster(
+            point,
+            directory.resolve("restored"),
+            new ClusterRestore.Options(null, null, basePort, false, 1, _ -> {}))
+        .config();
+  }
+
+  private Path restoreVolume(ClusterConfig config, Path source) throws IOException {
+    Path volume = Files.createTempDirectory(directory, "volume");
+    try (BackupSource opened = BackupSource.open(source)) {
+      MemberRestore.restoreVolume(
+          config, opened.getPoints(), new MemberName("orders-2-0"), volume, directory);
+    }
+    return volume;
+  }
+
+  private void moveSlots(double acquisitionSeconds) throws IOException {
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), cluster.getGroup(2), 5, acquisitionSeconds);
+    archiveAllGroups(10);
+  }
+
+  private void archiveAllGroups(double seconds) throws IOException {
+    for (int group = 0; group < 3; group++) {
+      cluster.getGroup(group).archiveAt(seconds);
+    }
+  }
+
+  private String exportGroups(double seconds, int... groups) throws IOException {
+    Path target = Files.createTempDirectory(directory, "export");
+    RecordExport export =
+        new RecordExport(
+            target,
+            new RecordSelection(IntStream.of(groups).mapToObj(GroupId::new).toList(), ""),
+            new ClusterBackup.Options(1, 1, Duration.ZERO, progressLines::add));
+    StringBuilder text = new StringBuilder();
+    for (String name : export.exportPoint(cluster.selectTime(seconds))) {
+      text.append(Files.readString(target.resolve(name)));
+    }
+    return text.toString();
+  }
+}
