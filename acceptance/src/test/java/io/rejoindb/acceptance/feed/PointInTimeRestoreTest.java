@@ -343,7 +343,7 @@ class PointInTimeRestoreTest {
     }
     archiver.getProcess().destroyForcibly().waitFor();
     try (Cli outdated = Cli.start("archive", "--config", outdatedConfig, "--directory", backups)) {
-      outdated.waitForOutput("moved to group 2, which group-changes lacks");
+      outdated.waitForOutput("Group 2: current");
     }
 
     Directories.deleteTree(backups.resolve("archive/group-2"));
@@ -392,7 +392,7 @@ class PointInTimeRestoreTest {
     assertThat(restorePrefix(time).toString()).contains("1 written, 0 deleted, 1 kept");
     String refusal = restorePrefix(outageTime).errorOutput().strip();
     assertThat(refusal).contains("it ends at");
-    Instant endTime = Instant.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+    Instant endTime = Instant.parse(refusal.replaceAll(".*groups cover \\S+ to ([^;]+).*", "$1"));
     assertThat(restorePrefix(endTime).toString()).contains("0 written, 0 deleted, 2 kept");
   }
 

@@ -207,7 +207,9 @@ class RestoreCompletenessTest {
                 ClusterConfig.load(directory.resolve(ClusterConfig.FILE_NAME)),
                 LocalOptions.create(Cli.getLauncher(), directory)));
     restored.startAll();
-    assertThat(FeedTraffic.readRecords(clusters.connect(restored))).hasSize(100);
+    RejoinClient restoredClient = clusters.connect(restored);
+    assertThat(IntStream.range(0, 100))
+        .allMatch(number -> restoredClient.execute(Commands.exists("order:" + number)));
     String firstBackup = "--backup=" + backups.resolve("backup-000001");
     assertThat(exportRecords(firstBackup)).isEmpty();
     assertThat(exportRecords(firstBackup, "--time=latest")).hasLineCount(100);

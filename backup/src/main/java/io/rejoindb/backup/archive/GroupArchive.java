@@ -95,7 +95,7 @@ public record GroupArchive(
   /**
    * Returns the index that a backup must have reached for the archive to continue it up to its end.
    */
-  LogIndex findStartIndex() throws IOException {
+  public LogIndex findStartIndex() throws IOException {
     List<String> files = listFiles(START_SUFFIX);
     return files.isEmpty() ? LogIndex.ZERO : parseIndex(files.getLast());
   }

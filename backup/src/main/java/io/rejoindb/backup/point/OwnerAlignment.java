@@ -3,6 +3,7 @@ package io.rejoindb.backup.point;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.backup.archive.ArchiveEnd;
 import io.rejoindb.backup.archive.GroupArchive;
 import io.rejoindb.backup.archive.OwnershipEvent;
 import io.rejoindb.backup.repository.BackupManifest;
@@ -14,8 +15,10 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -81,28 +84,35 @@ public final class OwnerAlignment {
    * Throws unless the archives of {@code groups} reach the point, and names the times that all do.
    */
   public static void checkArchives(RestorePoint point, List<GroupId> groups) throws IOException {
-    GroupId firstGroup = null;
-    long firstEndMillis = point.getCompleteTime().toEpochMilli();
+    Map<GroupId, ArchiveEnd> endByGroup = new TreeMap<>();
     for (GroupId group : groups) {
       LogIndex backupIndex = point.getBackup(group).position().index();
-      long endMillis = point.getArchive(group).findEnd(backupIndex).timeMillis();
-      if (endMillis < firstEndMillis) {
-        firstGroup = group;
-        firstEndMillis = endMillis;
-      }
+      endByGroup.put(group, point.getArchive(group).findEnd(backupIndex));
     }
-    if (firstGroup != null) {
-      GroupArchive archive = point.getArchive(firstGroup);
-      Instant endTime = Instant.ofEpochMilli(firstEndMillis);
-      String damage = archive.findLastDamage();
+    Optional<Map.Entry<GroupId, ArchiveEnd>> first =
+        endByGroup.entrySet().stream()
+            .min(Comparator.comparingLong(entry -> entry.getValue().timeMillis()))
+            .filter(
+                entry -> entry.getValue().timeMillis() < point.getCompleteTime().toEpochMilli());
+    if (first.isPresent()) {
+      GroupId group = first.get().getKey();
+      ArchiveEnd end = first.get().getValue();
       throw point.describeGap(
-          firstGroup,
-          (firstEndMillis == 0
-                  ? archive.getPath() + " has no valid frame"
-                  : "it ends at " + endTime)
-              + (damage == null ? "" : "; " + damage)
-              + describeUsableTimes(point, endTime));
+          group,
+          describeEnd(point.getArchive(group), end)
+              + describeUsableTimes(point, Instant.ofEpochMilli(end.timeMillis())));
     }
+  }
+
+  private static String describeEnd(GroupArchive archive, ArchiveEnd end) throws IOException {
+    if (archive.findStartIndex().isAfter(end.index())) {
+      return "the entries after index " + end.index() + " are missing";
+    }
+    String damage = archive.findLastDamage();
+    return (end.timeMillis() == 0
+            ? archive.getPath() + " has no valid frame"
+            : "it ends at " + Instant.ofEpochMilli(end.timeMillis()))
+        + (damage == null ? "" : "; " + damage);
   }
 
   private static String describeUsableTimes(RestorePoint point, Instant endTime)

@@ -4,6 +4,6 @@ import java.io.IOException;
 
 /** Blocking work on a volume, which takes no virtual time once it runs. */
 @FunctionalInterface
-interface DiskAction {
+public interface DiskAction {
   void run() throws IOException;
 }

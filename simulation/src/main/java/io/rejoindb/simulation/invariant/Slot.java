@@ -4,4 +4,4 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 
 /** One index in the log of one history. */
-record Slot(HistoryId history, LogIndex index) {}
+public record Slot(HistoryId history, LogIndex index) {}

@@ -8,6 +8,7 @@ import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.simulation.backup.BackupActivity;
 import io.rejoindb.simulation.client.ClusterLoad;
 import io.rejoindb.simulation.client.Workload;
 import io.rejoindb.simulation.control.Convergence;
@@ -26,6 +27,7 @@ import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.serving.GroupLinks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One seed with several groups, each with faults of its own, between which slots move under load.
@@ -44,12 +46,13 @@ final class MoveRun {
   private final GroupLinks links;
   private final ClusterLoad load;
   private final MoveOperator operator;
+  private final Optional<BackupActivity> backups;
   private final boolean losesEntries;
   private final boolean losesReturningSlots;
   private final double aimProbability;
   private final List<Participant> participants = new ArrayList<>();
 
-  MoveRun(Environment environment, Checkers.Scope scope) {
+  MoveRun(Environment environment, Checkers.Scope scope, boolean hasBackups) {
     this.environment = environment;
     this.scope = scope;
     random = environment.random().fork();
@@ -69,6 +72,7 @@ final class MoveRun {
         new ClusterLoad(
             environment, losesEntries ? plan.workload().withLostEntries() : plan.workload(), links);
     operator = new MoveOperator(environment, links);
+    backups = hasBackups ? Optional.of(new BackupActivity(environment, links)) : Optional.empty();
     environment
         .trace()
         .recordDecision(
@@ -84,6 +88,7 @@ final class MoveRun {
     }
     participants.forEach(
         each -> new Convergence(each.group).requireConvergence(SeededRun.CONVERGENCE_TIMEOUT));
+    backups.ifPresent(BackupActivity::start);
     injectFaults();
     for (Participant participant : participants) {
       if (SeededRun.waitForConvergence(participant.group) == Verdict.ALL_LOGS_LOST) {
@@ -95,6 +100,7 @@ final class MoveRun {
     operator.requireEndOfMoves(wasForced);
     operator.claimSlotsOfLiveGroup();
     load.finishRun();
+    backups.ifPresent(BackupActivity::finishRun);
     return wasForced ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
   }
 
@@ -117,6 +123,7 @@ final class MoveRun {
             new FaultInjector(group, mix, init),
             new EntryLoss(group, () -> operator.aimRefusedClaim(id)));
     participants.add(participant);
+    backups.ifPresent(activity -> activity.addGroup(id, group.cluster()));
     group.cluster().addObserver(new WallClockFaults(groupEnvironment, shape.dataMemberCount()));
     long clockLag = random.nextBoolean() ? 0 : random.nextLong(SECOND / 2);
     group

@@ -13,13 +13,18 @@ public enum RunProfile {
   /** That load on a group of three, with only the faults that end or stall a leader's session. */
   LEADER_CHANGES,
   /** Two or three groups with faults of their own, between which slots move. */
-  SLOT_MOVES;
+  SLOT_MOVES,
 
+  /** The same, with an archiver, backups and restores. */
+  BACKUPS;
+
+  private static final int BACKUP_SEED_INTERVAL = 4;
   private static final List<RunProfile> CYCLE =
       List.of(
           LIGHT_LOAD, HEAVY_LOAD, LIGHT_LOAD, HEAVY_LOAD, LEADER_CHANGES, LIGHT_LOAD, SLOT_MOVES);
 
   public static RunProfile ofSeed(long seed) {
-    return CYCLE.get(Math.floorMod(seed, CYCLE.size()));
+    RunProfile profile = CYCLE.get(Math.floorMod(seed, CYCLE.size()));
+    return profile == SLOT_MOVES && seed % BACKUP_SEED_INTERVAL == 0 ? BACKUPS : profile;
   }
 }

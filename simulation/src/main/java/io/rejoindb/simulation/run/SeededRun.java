@@ -58,8 +58,9 @@ public final class SeededRun {
       long seed, RunProfile profile, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
     environment.loop().setMaxEventCount(MAX_EVENT_COUNT);
-    if (profile == RunProfile.SLOT_MOVES) {
-      return RunResult.capture(seed, environment, new MoveRun(environment, scope)::execute);
+    if (profile == RunProfile.SLOT_MOVES || profile == RunProfile.BACKUPS) {
+      MoveRun run = new MoveRun(environment, scope, profile == RunProfile.BACKUPS);
+      return RunResult.capture(seed, environment, run::execute);
     }
     SeededRun run = new SeededRun(environment, profile, scope);
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {

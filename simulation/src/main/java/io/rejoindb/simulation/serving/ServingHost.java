@@ -21,6 +21,7 @@ import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.execution.ServingOptions;
 import io.rejoindb.records.execution.ShadowService;
+import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.standby.MirrorReceiver;
@@ -163,6 +164,10 @@ public final class ServingHost implements LocalReplica {
 
   public GroupId getGroup() {
     return group;
+  }
+
+  public @Nullable Timeline findTimeline() {
+    return requests.findTimeline();
   }
 
   public SlotMover getMover() {

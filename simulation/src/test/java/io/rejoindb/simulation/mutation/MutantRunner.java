@@ -21,6 +21,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: several groups that move slots. */
   static final String SLOT_MOVES = "slot moves";
 
+  /** In place of a scenario's name: the same, with an archiver, backups and restores. */
+  static final String BACKUPS = "backups";
+
   @Override
   public String apply(String scenarioName, Long seed) {
     Trace.Output output = Trace.Output.NONE;
@@ -34,6 +37,7 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
               SeededRun.run(seed, RunProfile.LEADER_CHANGES, output, Checkers.Scope.OUTCOMES);
           case SLOT_MOVES ->
               SeededRun.run(seed, RunProfile.SLOT_MOVES, output, Checkers.Scope.OUTCOMES);
+          case BACKUPS -> SeededRun.run(seed, RunProfile.BACKUPS, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
         };
     return result.getFailureName();

@@ -1,0 +1,103 @@
+package io.rejoindb.simulation.backup;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.ProcessClocks;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.invariant.Slot;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.store.state.OwnershipRows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one group has committed and acknowledged, and when by the correct clock. */
+final class GroupRecord implements Observer {
+  /** {@code ownership} is that of the leader's store at the time. */
+  record Acknowledgement(
+      long timeMillis, HistoryId historyId, LogIndex index, SlotOwnership ownership) {}
+
+  private record ServingStart(long timeMillis, HistoryId historyId) {}
+
+  private record Proposal(HistoryId historyId, LogPosition position) {}
+
+  private final EventLoop loop;
+  private final List<SlotRange> initialSlots;
+  private final Map<Slot, LogEntry> entries = new HashMap<>();
+  private final Map<Proposal, Long> proposalMillis = new HashMap<>();
+  private final List<Acknowledgement> acknowledgements = new ArrayList<>();
+  private final List<ServingStart> servingStarts = new ArrayList<>();
+
+  GroupRecord(EventLoop loop, List<SlotRange> initialSlots) {
+    this.loop = loop;
+    this.initialSlots = initialSlots;
+  }
+
+  @Nullable LogEntry findEntry(HistoryId historyId, LogIndex index) {
+    return entries.get(new Slot(historyId, index));
+  }
+
+  /**
+   * Returns when the entry was proposed, by its group's clock. It is 0 if its leader was paused,
+   * which may have been after the execution.
+   */
+  long getProposalMillis(HistoryId historyId, LogPosition position) {
+    return proposalMillis.getOrDefault(new Proposal(historyId, position), 0L);
+  }
+
+  List<Acknowledgement> listAcknowledgements(long beforeMillis) {
+    return acknowledgements.stream().filter(each -> each.timeMillis < beforeMillis).toList();
+  }
+
+  /** Returns whether a leader of {@code historyId} began to serve between the two times. */
+  boolean hasStartedServing(HistoryId historyId, long firstMillis, long lastMillis) {
+    return servingStarts.stream()
+        .filter(start -> start.historyId.equals(historyId))
+        .anyMatch(start -> firstMillis <= start.timeMillis && start.timeMillis <= lastMillis);
+  }
+
+  @Override
+  public void onServingStarted(CoreHost core, ServingSession session) {
+    servingStarts.add(
+        new ServingStart(ProcessClocks.getCorrectMillis(loop), session.history().id()));
+  }
+
+  @Override
+  public void onEntriesAppended(CoreHost core, HistoryId history, List<LogEntry> appended) {
+    ReplicaProcess process = core.getProcess();
+    long timeMillis =
+        process.hasBeenPaused() || core.getSession() == null
+            ? 0
+            : process.getClocks().getCorrectUnixTime() / MILLISECOND;
+    appended.forEach(
+        entry -> proposalMillis.putIfAbsent(new Proposal(history, entry.position()), timeMillis));
+  }
+
+  @Override
+  public void onEntriesCommitted(CoreHost core, HistoryId history, List<LogEntry> committed) {
+    committed.forEach(entry -> entries.putIfAbsent(new Slot(history, entry.index()), entry));
+  }
+
+  @Override
+  public void onWriteAcknowledged(CoreHost core, ClientRequest write, LogPosition position) {
+    acknowledgements.add(
+        new Acknowledgement(
+            ProcessClocks.getCorrectMillis(loop),
+            write.getHistoryId(),
+            position.index(),
+            OwnershipRows.readOwnership(
+                core.getStorage().getRows().getLatestRows(), initialSlots)));
+  }
+}
