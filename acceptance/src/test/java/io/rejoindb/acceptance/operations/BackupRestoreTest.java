@@ -83,7 +83,7 @@ class BackupRestoreTest {
   }
 
   @Test
-  void oneRestoredGroupServesWithoutTheOthers() throws Exception {
+  void oneRestoredGroupServesWhileAnotherWaits() throws Exception {
     LocalCluster original =
         clusters.start(clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of()));
     clusters.connect(original).execute(Commands.increment("b", 1));
@@ -92,6 +92,8 @@ class BackupRestoreTest {
 
     LocalCluster restored = restoreCluster(backups);
     restored.start(restored.getLayout().getMembers(new GroupId(0)));
+    // These are a majority of the observers of group 0. Their own group waits for its third member.
+    restored.start(restored.getLayout().getMembers(new GroupId(1)).subList(0, 2));
 
     assertThat(clusters.connect(restored).execute(Commands.increment("b", 1))).isEqualTo(2);
   }

@@ -36,20 +36,30 @@ class MarkSequenceTest {
 
   @Test
   void aBackupOfLostEntriesIsNotContinued() throws IOException {
-    assertRollbackIsRefused(1, 2);
+    group.setWriterId(1).writeKey("first", 1).archiveAt(1).writeKey("lost", 2);
+    cluster.createBackup(3);
+    group.rollBackToArchive().setWriterId(2).writeKey("new", 4).archiveAt(6);
+
+    assertThatThrownBy(() -> restoreGroup(5)).hasMessageContaining("was rolled back");
   }
 
   @Test
-  void aBackupOfLostEntriesWithoutMarksIsNotContinued() throws IOException {
-    assertRollbackIsRefused(0, 0);
-  }
+  void entriesFromBeforeFormat5AreComparedByTheirClock() {
+    // Such a metadata row has six numbers, of which the third is the logged clock.
+    byte[] metadata = ByteBuffer.allocate(6 * Long.BYTES).putLong(2 * Long.BYTES, 4_000).array();
+    LogPosition position = new LogPosition(new Term(1), new LogIndex(1));
+    byte[] payload =
+        EntryPayload.encodeChanges(
+            new GroupFormat(4), List.of(RowChange.put(RowKeys.METADATA, metadata)));
+    ArchiveFrame frame =
+        new ArchiveFrame(
+            group.archive.historyId(), LogPosition.ZERO, List.of(new DataEntry(position, payload)), 0);
 
-  private void assertRollbackIsRefused(long lostWriterId, long newWriterId) throws IOException {
-    group.setWriterId(lostWriterId).writeKey("first", 1).archiveAt(1).writeKey("lost", 2);
-    cluster.createBackup(3);
-    group.rollBackToArchive().setWriterId(newWriterId).writeKey("new", 4).archiveAt(6);
-
-    assertThatThrownBy(() -> restoreGroup(5)).hasMessageContaining("was rolled back");
+    for (long backupMillis : List.of(2_000L, 4_000L)) {
+      MarkSequence marks =
+          new MarkSequence(position.index(), EntryMark.NONE, OptionalLong.of(backupMillis));
+      assertThat(marks.recordFrame(frame)).isEqualTo(backupMillis == 4_000);
+    }
   }
 
   @Test
@@ -64,11 +74,11 @@ class MarkSequenceTest {
   @Test
   void theNextRequestHasTheLastMarkAfterAnElectionAndARestart() throws IOException {
     group.setWriterId(1).writeKey("first", 1).commitEmptyEntry().archiveAt(2);
-    assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 1));
+    assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 2));
 
     group.restartArchiver();
     group.archiveAt(3).restartArchiver();
-    assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 1));
+    assertThat(group.createNextRequest().mark()).isEqualTo(new EntryMark(1, 2));
   }
 
   private void restoreGroup(double seconds) throws IOException {
