@@ -14,14 +14,12 @@ import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
 import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterLayout;
-import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -43,7 +41,6 @@ import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.rocks.RocksStateStore;
 import io.rejoindb.store.rocks.RocksStoreFactory;
-import io.rejoindb.store.state.GroupState;
 import io.rejoindb.transfer.ArchiveRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -157,7 +154,7 @@ public final class ArchivedCluster implements AutoCloseable {
     private final History history = History.createInitial(HistoryId.draw(new Random()));
     private RocksStateStore store;
     private final List<LogEntry> archivedEntries = new ArrayList<>();
-    private long writerId;
+    private long writerId = 1;
     private History versionHistory = history;
     private final List<LogEntry> unarchivedEntries = new ArrayList<>();
     private SlotOwnership ownership;
@@ -285,13 +282,7 @@ public final class ArchivedCluster implements AutoCloseable {
       long reachedMillis = toInstant(seconds).toEpochMilli();
       AgreedTime time = new AgreedTime(reachedMillis, reachedMillis + disagreement.toMillis());
       assertThat(keyspace.beginEntry(time, 0)).isTrue();
-      if (writerId != 0) {
-        keyspace.setWriterId(writerId);
-        keyspace.updateGroupState(
-            new GroupState(
-                GroupFormat.ENTRY_MARKS,
-                new GroupSettings(layout.getDimensions(), layout.getInitialSlots(id), 60_000)));
-      }
+      keyspace.setWriterId(writerId);
       change.accept(keyspace);
       commitPayload(keyspace.sealEntry());
     }

@@ -11,6 +11,7 @@ import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
 import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -18,9 +19,13 @@ import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.feed.RecordScanner;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.LocalImage;
+import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.rocks.RocksStateStore;
@@ -40,9 +45,11 @@ import org.jspecify.annotations.Nullable;
 /** One group's records at a {@link RestorePoint}, in a temporary store that closing deletes. */
 public final class RestoredStore implements AutoCloseable {
   private static final String STORE_DIRECTORY = "store";
+  private static final String CHECKPOINT_DIRECTORY = "checkpoint";
   private static final int MAX_DELETE_ATTEMPT_COUNT = 10;
 
   private final Path directory;
+  private final HistoryId historyId;
   private final LocalDisk disk;
   private final Thread shutdownHook;
   private @Nullable RocksStateStore store;
@@ -50,7 +57,8 @@ public final class RestoredStore implements AutoCloseable {
   private long timeMillis;
   private @Nullable AdminException gap;
 
-  private RestoredStore(Path directory) throws IOException {
+  private RestoredStore(Path directory, HistoryId historyId) throws IOException {
+    this.historyId = historyId;
     this.directory = directory;
     disk = LocalDisk.lock(directory);
     shutdownHook = Thread.ofPlatform().unstarted(() -> deleteAtExit(directory));
@@ -68,7 +76,8 @@ public final class RestoredStore implements AutoCloseable {
       point.repository().verifyGroup(point.backupName(), backup);
     }
     RestoredStore restored =
-        new RestoredStore(Files.createTempDirectory(workDirectory, "rejoindb-restore."));
+        new RestoredStore(
+            Files.createTempDirectory(workDirectory, "rejoindb-restore."), backup.historyId());
     try {
       restored.loadState(point, backup);
       return restored;
@@ -99,7 +108,7 @@ public final class RestoredStore implements AutoCloseable {
   }
 
   LogIndex getLastIndex() {
-    return requireNonNull(store).getAppliedState().position().index();
+    return getPosition().index();
   }
 
   /**
@@ -134,14 +143,32 @@ public final class RestoredStore implements AutoCloseable {
     return expiryTime != StoredRecord.NO_EXPIRY && expiryTime <= timeMillis;
   }
 
-  public LocalDisk getDisk() {
-    return disk;
+  public LogPosition getPosition() {
+    return requireNonNull(store).getAppliedState().position();
   }
 
-  /** Writes a checkpoint to {@code path} on {@link #getDisk}, and returns its position. */
-  public LogPosition writeCheckpoint(String path) throws IOException {
-    requireNonNull(store).checkpoint(path);
-    return store.getAppliedState().position();
+  /** Returns the epoch of the highest version. */
+  public int readVersionEpoch() throws IOException {
+    return VersionEpochs.readEpoch(disk, prepareCheckpoint());
+  }
+
+  ImageSource openImage() throws IOException {
+    return new LocalImage(
+        disk,
+        RocksStoreFactory.createOffline(),
+        prepareCheckpoint(),
+        historyId,
+        null,
+        LogRange.createEmpty(getPosition()),
+        () -> {});
+  }
+
+  /** Returns the directory of a checkpoint, which the first call writes. */
+  private String prepareCheckpoint() throws IOException {
+    if (!disk.isDirectory(CHECKPOINT_DIRECTORY)) {
+      requireNonNull(store).checkpoint(CHECKPOINT_DIRECTORY);
+    }
+    return CHECKPOINT_DIRECTORY;
   }
 
   @Override
@@ -189,7 +216,7 @@ public final class RestoredStore implements AutoCloseable {
   private final class Rows implements ReplayStore {
     @Override
     public LogPosition getPosition() {
-      return requireNonNull(store).getAppliedState().position();
+      return RestoredStore.this.getPosition();
     }
 
     @Override

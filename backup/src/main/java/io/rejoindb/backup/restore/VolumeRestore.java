@@ -11,7 +11,7 @@ import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -20,14 +20,11 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.platform.disk.LocalDisk;
-import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.storage.ImageImport;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.image.ImageSource;
-import io.rejoindb.storage.image.LocalImage;
-import io.rejoindb.storage.log.LogRange;
 import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,9 +44,7 @@ import java.util.random.RandomGenerator;
  * volumes, so its first start is an ordinary cold restart. Their ids derive from the new cluster's
  * random id, so that separate machines agree on them.
  */
-final class VolumeRestore {
-  private static final String CHECKPOINT_DIRECTORY = "checkpoint";
-
+public final class VolumeRestore {
   private VolumeRestore() {}
 
   /**
@@ -82,34 +77,58 @@ final class VolumeRestore {
         .forEach(name -> seats.add(Seat.createAbsent(name, MemberKind.WITNESS)));
     try (RestoredStore store = RestoredStore.open(point, group, workDirectory)) {
       storeCheck.accept(store);
-      LogPosition base = store.writeCheckpoint(CHECKPOINT_DIRECTORY);
-      LogPosition position = new LogPosition(base.term().next(), base.index().next());
-      MembershipEntry membership = new MembershipEntry(position, new Membership(seats));
       // The original has issued further versions of these epochs, so this takes the next.
-      int epoch =
-          Math.max(highestEpoch, VersionEpochs.readEpoch(store.getDisk(), CHECKPOINT_DIRECTORY))
-              + 1;
-      History history = History.createRestored(epoch, ids);
-      DurableState state = DurableState.EMPTY.withHistory(history).withVote(position.term(), null);
+      History history =
+          History.createRestored(Math.max(highestEpoch, store.readVersionEpoch()) + 1, ids);
       for (Map.Entry<MemberName, Path> member : directories.entrySet()) {
-        VolumeOwner owner = new VolumeOwner(config.getClusterId(), group, member.getKey());
-        try (LocalDisk disk = LocalDisk.lock(Files.createDirectories(member.getValue()));
-            Volume volume =
-                Volume.open(
-                    disk,
-                    owner,
-                    RocksStoreFactory.createOffline(),
-                    StorageOptions.DEFAULT,
-                    new SecureRandom())) {
-          installCheckpoint(volume, store.getDisk(), point.getBackup(group).historyId(), base);
-          // Applying it replaces the original's membership, with its addresses, in the store.
-          volume.appendEntries(List.of(membership));
-          volume.applyEntries(List.of(membership));
-          volume.runMaintenance();
-          volume.saveState(
-              state.withNewGeneration(requireNonNull(generationIds.get(member.getKey()))));
-        }
+        writeVolume(
+            store,
+            new VolumeOwner(config.getClusterId(), group, member.getKey()),
+            member.getValue(),
+            history,
+            new Membership(seats),
+            requireNonNull(generationIds.get(member.getKey())));
       }
+    }
+  }
+
+  /**
+   * Creates a volume in the empty {@code directory}, with the rows of {@code store} and one further
+   * entry, which has {@code membership}.
+   */
+  public static void writeVolume(
+      RestoredStore store,
+      VolumeOwner owner,
+      Path directory,
+      History history,
+      Membership membership,
+      GenerationId generationId)
+      throws IOException {
+    LogPosition base = store.getPosition();
+    LogPosition position = new LogPosition(base.term().next(), base.index().next());
+    List<LogEntry> entries = List.of(new MembershipEntry(position, membership));
+    try (LocalDisk disk = LocalDisk.lock(Files.createDirectories(directory));
+        Volume volume =
+            Volume.open(
+                disk,
+                owner,
+                RocksStoreFactory.createOffline(),
+                StorageOptions.DEFAULT,
+                new SecureRandom())) {
+      try (ImageSource image = store.openImage();
+          ImageImport staging = volume.getInstaller().beginImport(image)) {
+        staging.finish();
+      }
+      volume.getInstaller().installImage();
+      // Applying it replaces the original's membership, with its addresses, in the store.
+      volume.appendEntries(entries);
+      volume.applyEntries(entries);
+      volume.runMaintenance();
+      volume.saveState(
+          DurableState.EMPTY
+              .withHistory(history)
+              .withVote(position.term(), null)
+              .withNewGeneration(generationId));
     }
   }
 
@@ -121,23 +140,5 @@ final class VolumeRestore {
               (clusterId + "/" + group + "/" + counter.getAndIncrement()).getBytes(UTF_8));
       return hash.getMostSignificantBits() ^ hash.getLeastSignificantBits();
     };
-  }
-
-  private static void installCheckpoint(
-      Volume volume, LocalDisk source, HistoryId historyId, LogPosition position)
-      throws IOException {
-    try (ImageSource image =
-            new LocalImage(
-                source,
-                RocksStoreFactory.createOffline(),
-                CHECKPOINT_DIRECTORY,
-                historyId,
-                null,
-                LogRange.createEmpty(position),
-                () -> {});
-        ImageImport staging = volume.getInstaller().beginImport(image)) {
-      staging.finish();
-    }
-    volume.getInstaller().installImage();
   }
 }

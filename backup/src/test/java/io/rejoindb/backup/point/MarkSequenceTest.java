@@ -5,12 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.backup.ArchivedCluster;
+import io.rejoindb.backup.archive.ArchiveFrame;
+import io.rejoindb.backup.archive.MarkSequence;
 import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.EntryMark;
+import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.store.entry.EntryPayload;
+import io.rejoindb.store.entry.RowChange;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +66,10 @@ class MarkSequenceTest {
             new GroupFormat(4), List.of(RowChange.put(RowKeys.METADATA, metadata)));
     ArchiveFrame frame =
         new ArchiveFrame(
-            group.archive.historyId(), LogPosition.ZERO, List.of(new DataEntry(position, payload)), 0);
+            group.archive.historyId(),
+            LogPosition.ZERO,
+            List.of(new DataEntry(position, payload)),
+            0);
 
     for (long backupMillis : List.of(2_000L, 4_000L)) {
       MarkSequence marks =
