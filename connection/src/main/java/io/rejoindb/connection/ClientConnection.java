@@ -37,6 +37,7 @@ import io.rejoindb.connection.session.ConnectionState;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.transport.DeadConnectionDetector;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +96,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     session =
         new ClientSession(
             id,
-            String.valueOf(channel.remoteAddress()),
+            ClientSession.formatRemoteAddress(channel),
             context.authenticator(),
             context.memoryBudget(),
             context.getNanos());
@@ -121,6 +122,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void handlerAdded(ChannelHandlerContext handlerContext) {
+
     loop.addConnection(this);
     context.sessions().addSession(session);
     channel.closeFuture().addListener(_ -> releaseResources());
@@ -244,6 +246,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     } else if (session.isPasswordRevoked()) {
       closeWithErrors(); // It was between two loops when its password was removed.
     } else {
+      DeadConnectionDetector.closeIfDead(channel, context.options().getCloseTimeout());
       updateLoopAssignment();
     }
   }
@@ -267,7 +270,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   public void closeIfIdleFor(long idleNanos) {
     if (writer.isIdle()
         && loop.getNanos() - lastProgressNanos >= idleNanos
-        && !isReceivingPipeline(idleNanos)) {
+        && !isReceivingPipeline(idleNanos)
+        && !gracefulClose.hasReceivedWithin(idleNanos)) {
       session.quit();
       advance();
     }

@@ -1,24 +1,17 @@
 package io.rejoindb.connection;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.io.EarlyInput;
 import io.rejoindb.connection.io.StallMonitor;
-import io.rejoindb.connection.loop.ConnectionLoop;
 import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.connection.loop.ConnectionSweep;
 import io.rejoindb.connection.loop.ManagedConnection;
-import io.rejoindb.connection.metrics.ConnectionCounter;
-import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.transport.Channels;
 import java.net.InetSocketAddress;
@@ -37,24 +30,25 @@ public final class ClientPort {
   /** While draining, a connection stays open until it has been silent for this long. */
   public static final long DRAIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final byte[] TOO_MANY_CLIENTS =
-      "-ERR max number of clients reached\r\n".getBytes(US_ASCII);
-
   private static final long DRAIN_POLL_MILLIS = 5;
 
-  /** A standby's connections idle for days, and NAT gateways drop such flows after minutes. */
-  private static final int KEEPALIVE_IDLE_SECONDS = 60;
+  /** Paces the closes, after each of which a client connects to another process. */
+  private static final int DRAIN_CHECKS_PER_SLICE = 32;
+
+  private static final int STALL_CHECKS_PER_SLICE = 128;
 
   private final ConnectionContext context;
   private final ConnectionLoops loops;
   private final EventLoop coreLoop;
-  private final Consumer<Channel> channelInitializer;
-  private final Function<Connection, Backend> backendFactory;
+  private final ConnectionAcceptor acceptor;
+  private final ConnectionSweep stallSweep;
+  private final ConnectionSweep drainSweep;
+
   private final AtomicLong drainCheckCount = new AtomicLong();
 
   // Confined to the core's event loop.
   private @Nullable Channel listener;
-  private long lastConnectionId;
+
   private long stallCheckCount;
 
   /**
@@ -68,10 +62,13 @@ public final class ClientPort {
       Consumer<Channel> channelInitializer,
       Function<Connection, Backend> backendFactory) {
     this.context = context;
-    this.channelInitializer = channelInitializer;
-    this.backendFactory = backendFactory;
+
     loops = context.loops();
     coreLoop = loops.getCoreLoop().getEventLoop();
+    acceptor = new ConnectionAcceptor(context, channelInitializer, backendFactory);
+    stallSweep = new ConnectionSweep(loops, STALL_CHECKS_PER_SLICE, Duration.ofMillis(1));
+    drainSweep =
+        new ConnectionSweep(loops, DRAIN_CHECKS_PER_SLICE, Duration.ofMillis(DRAIN_POLL_MILLIS));
   }
 
   /** Starts to listen. It may be called again after a failure. */
@@ -79,8 +76,6 @@ public final class ClientPort {
     ChannelFuture binding =
         Channels.createServerBootstrap()
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS)
             .group(coreLoop)
             .childOption(ChannelOption.AUTO_READ, false)
             .childHandler(
@@ -106,7 +101,8 @@ public final class ClientPort {
     // A channel can change its event loop only once its registration is complete.
     channel
         .eventLoop()
-        .execute(() -> loops.getCoreLoop().adoptChannel(channel, () -> acceptChannel(channel)));
+        .execute(
+            () -> loops.getCoreLoop().adoptChannel(channel, () -> acceptor.acceptChannel(channel)));
   }
 
   /** Starts the periodic checks of a port that is never bound, until the future is cancelled. */
@@ -116,7 +112,7 @@ public final class ClientPort {
         () -> {
           if (++stallCheckCount % StallMonitor.CHECKS_PER_TIMEOUT == 0
               || context.memoryBudget().isScarce()) {
-            loops.executeForEach(ManagedConnection::closeIfStalled);
+            stallSweep.startSweep(ManagedConnection::closeIfStalled);
           }
         };
     return coreLoop.scheduleWithFixedDelay(
@@ -152,34 +148,6 @@ public final class ClientPort {
     coreLoop.execute(() -> loops.executeForEach(ManagedConnection::closeIfRevoked));
   }
 
-  private void acceptChannel(Channel channel) {
-    ConnectionMetrics metrics = loops.getCoreLoop().getMetrics();
-    if (loops.getConnectionCount() >= context.options().maxConnectionCount()) {
-      metrics.addCount(ConnectionCounter.CONNECTIONS_REJECTED, 1);
-      channel
-          .writeAndFlush(Unpooled.wrappedBuffer(TOO_MANY_CLIENTS))
-          .addListener(ChannelFutureListener.CLOSE);
-      return;
-    }
-    metrics.addCount(ConnectionCounter.CONNECTIONS_ACCEPTED, 1);
-    loops.addToConnectionCount(1);
-    channel.closeFuture().addListener(_ -> loops.addToConnectionCount(-1));
-    loops.recordWork(loops.getCoreLoop(), ConnectionLoops.WORK_PER_CONNECTION, context.getNanos());
-    long id = ++lastConnectionId;
-    ConnectionLoop loop = loops.chooseFirstLoop(id);
-    loop.adoptChannel(
-        channel,
-        () -> {
-          channelInitializer.accept(channel);
-          channel
-              .pipeline()
-              .addLast(new ClientConnection(context, loop, channel, id, backendFactory));
-          if (channel.isOpen()) {
-            channel.pipeline().remove(EarlyInput.class);
-          }
-        });
-  }
-
   private void continueDrain(
       long deadlineNanos, BooleanSupplier expectsConnections, CompletableFuture<Boolean> drained) {
     boolean isOverdue = context.getNanos() - deadlineNanos >= 0;
@@ -195,11 +163,11 @@ public final class ClientPort {
       return;
     }
     if (!isOverdue) {
-      loops.executeForEach(connection -> connection.closeIfIdleFor(DRAIN_IDLE_NANOS));
+      drainSweep.startSweep(connection -> connection.closeIfIdleFor(DRAIN_IDLE_NANOS));
     } else {
       boolean awaitsPipelines =
           context.getNanos() - deadlineNanos < context.options().getCloseTimeout().toNanos();
-      loops.executeForEach(connection -> {
+      drainSweep.startSweep(connection -> {
         drainCheckCount.incrementAndGet();
         if (awaitsPipelines) {
           connection.closeAfterPipeline(DRAIN_IDLE_NANOS);

@@ -10,6 +10,7 @@ import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.loop.ConnectionLoop;
 import io.rejoindb.connection.loop.ConnectionLoops;
+import io.rejoindb.connection.loop.ManagedConnection;
 import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.connection.session.Authenticator;
 import io.rejoindb.connection.session.ConnectionContext;
@@ -26,6 +27,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -45,10 +47,11 @@ class ClientPortTest {
       List.of(Channels.createEventLoop("first"), Channels.createEventLoop("second"));
   private final ConnectionContext context =
       new ConnectionContext(
-          new ConnectionOptions(MINUTE, MINUTE, 100, 4 << 20),
+          new ConnectionOptions(MINUTE, MINUTE, 1_000, 4 << 20),
           Authenticator.NONE,
           ConnectionLoops.createFixed(eventLoops.getFirst(), eventLoops),
-          () -> false);
+          () -> false,
+          _ -> {});
   private final BlockingQueue<FakeBackend> backends = new LinkedBlockingQueue<>();
   private final ClientPort port = new ClientPort(context, _ -> {}, this::createBackend);
   private final InetSocketAddress address =
@@ -183,6 +186,41 @@ class ClientPortTest {
     assertThat(client.receive()).isEqualTo("-UNKNOWNOUTCOME cancelled");
     assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
     assertThat(drained).succeedsWithin(MINUTE);
+  }
+
+  @Test
+  void drainPacesTheClosesOfIdleConnections() throws Exception {
+    List<RespSocket> sockets = new ArrayList<>();
+    for (int count = 0; count < 640; count++) {
+      sockets.add(new RespSocket(new Socket(), address));
+      sockets.getLast().call("PING");
+    }
+    Thread.sleep(600);
+    long startNanos = System.nanoTime();
+
+    assertThat(port.drain(MINUTE, () -> false)).succeedsWithin(MINUTE);
+
+    // 21 slices, 5 ms apart.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(90));
+    for (RespSocket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void drainTakesNoConnectionForIdleWhoseLoopWasTooBusyToReadIt() throws Exception {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    backend.connection.execute(() -> {
+      release.join();
+      ((ManagedConnection) backend.connection).closeIfIdleFor(ClientPort.DRAIN_IDLE_NANOS);
+    });
+    Thread.sleep(600);
+
+    client.send("PING");
+    release.complete(true);
+
+    assertThat(client.receive()).isEqualTo("PONG");
   }
 
   private Backend createBackend(Connection connection) {

@@ -7,6 +7,7 @@ import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.connection.ClientPort;
+import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.connection.loop.ManagedConnection;
 import io.rejoindb.connection.metrics.ConnectionCounter;
@@ -57,7 +58,8 @@ public final class Frontend {
       LocalReplica replica,
       RequestService requests,
       ConnectionLoops loops,
-      Consumer<Channel> tlsInitializer) {
+      Consumer<Channel> tlsInitializer,
+      Consumer<AuditEvent> auditOutput) {
     this.loops = loops;
 
     coreLoop = loops.getCoreLoop().getEventLoop();
@@ -67,7 +69,11 @@ public final class Frontend {
         new FrontendContext(
             options.holdTimeout(),
             new ConnectionContext(
-                options.connections(), authenticator, loops, replica::isMachineSaturated),
+                options.connections(),
+                authenticator,
+                loops,
+                replica::isMachineSaturated,
+                auditOutput),
             clusterId,
             topology,
             replica,
@@ -89,6 +95,7 @@ public final class Frontend {
    * Creates the frontend of a replica, and reads the password hashes.
    *
    * @param tlsInitializer adds the TLS handler to an accepted channel, if TLS is on
+   * @param auditOutput must not block
    */
   public static Frontend create(
       ClusterId clusterId,
@@ -97,7 +104,8 @@ public final class Frontend {
       LocalReplica replica,
       RequestService requests,
       EventLoop coreLoop,
-      Consumer<Channel> tlsInitializer) {
+      Consumer<Channel> tlsInitializer,
+      Consumer<AuditEvent> auditOutput) {
     FrontendOptions options = FrontendOptions.createDefault();
     return new Frontend(
         options,
@@ -107,7 +115,8 @@ public final class Frontend {
         replica,
         requests,
         new ConnectionLoops(coreLoop, options.workerLoopCount()),
-        tlsInitializer);
+        tlsInitializer,
+        auditOutput);
   }
 
   /**
@@ -133,6 +142,7 @@ public final class Frontend {
             replica,
             requests,
             new ConnectionLoops(coreLoop, options.workerLoopCount(), loopFactory),
+            _ -> {},
             _ -> {});
     var _ = frontend.port.scheduleEviction();
     return frontend;

@@ -55,7 +55,8 @@ public final class ShadowFrontend {
                 MEMORY_BUDGET_BYTES),
             Authenticator.NONE,
             new ConnectionLoops(eventLoop, 0),
-            served.replica()::isMachineSaturated);
+            served.replica()::isMachineSaturated,
+            _ -> {});
     context =
         new FrontendContext(
             served.holdTimeout(),

@@ -7,10 +7,13 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.rejoindb.config.TlsFiles;
+import io.rejoindb.connection.audit.AuditEvent;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.transport.TestCertificates;
 import io.rejoindb.transport.TlsSecurity;
 import java.io.EOFException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
@@ -48,12 +51,32 @@ class ClientTlsTest extends FrontendTestBase {
     assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
   }
 
-  /** Returns a factory whose sockets trust the server. */
+  @Test
+  void refusesAConnectionBeyondTheLimitOverTls() throws Exception {
+    Duration minute = Duration.ofMinutes(1);
+    SocketFactory factory =
+        startTlsLeader(
+            new FrontendOptions(minute, new ConnectionOptions(minute, minute, 1, 1 << 20), 1));
+    assertThat(server.connect(factory).call("PING")).isEqualTo("PONG");
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(server.connect(factory).call("PING"))
+          .isEqualTo("-ERR max number of clients reached");
+    }
+
+    assertThat(server.auditEvents)
+        .extracting(AuditEvent::kind)
+        .containsOnly(AuditEvent.Kind.CONNECTION_REFUSED);
+  }
+
   private SocketFactory startTlsLeader() throws Exception {
+    return startTlsLeader(FrontendFixture.LONG_TIMEOUTS);
+  }
+
+  /** Returns a factory whose sockets trust the server. */
+  private SocketFactory startTlsLeader(FrontendOptions options) throws Exception {
     TlsFiles files = TestCertificates.writeFiles(directory.resolve("tls"));
-    server =
-        new FrontendFixture(
-            directory, FrontendFixture.LONG_TIMEOUTS, false, new TlsSecurity(files));
+    server = new FrontendFixture(directory, options, false, new TlsSecurity(files));
     server.replica.startServing();
     var builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
     return ((JdkSslContext) builder.trustManager(files.caFile().toFile()).build())

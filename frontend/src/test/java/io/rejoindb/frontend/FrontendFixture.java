@@ -7,6 +7,7 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.connection.RespSocket;
+import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.connection.session.Authenticator;
@@ -28,7 +29,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.SocketFactory;
 
@@ -45,6 +48,7 @@ final class FrontendFixture implements AutoCloseable {
 
   final ClusterConfig config;
   final FakeReplica replica;
+  final Queue<AuditEvent> auditEvents = new ConcurrentLinkedQueue<>();
   final Frontend frontend;
 
   private final EventLoop coreLoop = Channels.createEventLoop("core");
@@ -75,7 +79,8 @@ final class FrontendFixture implements AutoCloseable {
             replica,
             replica.records.getRequestService(),
             new ConnectionLoops(coreLoop, options.workerLoopCount()),
-            security::secureInbound);
+            security::secureInbound,
+            auditEvents::add);
     var binding = frontend.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socketAddress = (InetSocketAddress) binding.syncUninterruptibly().channel().localAddress();
   }

@@ -26,19 +26,29 @@ public final class DeadConnectionDetector {
 
   private final EventLoop eventLoop;
   private final int checkIntervalSeconds;
-  private final long timeoutMillis;
+  private final Duration timeout;
   private final Set<EpollSocketChannel> channels = new HashSet<>();
-  private final EpollTcpInfo info = new EpollTcpInfo();
+
   private boolean isCheckScheduled;
 
   /** A dead connection is closed after {@code timeout}, or up to a quarter later. */
   public DeadConnectionDetector(EventLoop eventLoop, Duration timeout) {
     this.eventLoop = eventLoop;
-    checkIntervalSeconds = (int) Math.max(1, timeout.toSeconds() / CHECKS_PER_TIMEOUT);
-    timeoutMillis = timeout.toMillis();
+    this.timeout = timeout;
+    checkIntervalSeconds = computeIntervalSeconds(timeout);
   }
 
   public void addChannel(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      enableKeepalive(socket, timeout);
+      channels.add(socket);
+      scheduleCheck();
+    }
+  }
+
+  /** Makes the kernel close {@code channel} if it is dead and has nothing to send. */
+  public static void enableKeepalive(Channel channel, Duration timeout) {
+    int checkIntervalSeconds = computeIntervalSeconds(timeout);
     if (!(channel instanceof EpollSocketChannel socket)) {
       return;
     }
@@ -51,8 +61,26 @@ public final class DeadConnectionDetector {
             checkIntervalSeconds * (CHECKS_PER_TIMEOUT - KEEPALIVE_PROBE_COUNT));
     socket.config().setOption(EpollChannelOption.TCP_KEEPINTVL, checkIntervalSeconds);
     socket.config().setOption(EpollChannelOption.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT);
-    channels.add(socket);
-    scheduleCheck();
+  }
+
+  /** Covers a dead {@code channel} that has data to send. It must be called on its loop. */
+  public static void closeIfDead(Channel channel, Duration timeout) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    // Window probes back off to minutes, so only unanswered ones count. The latest may be in
+    // flight.
+    boolean isUnanswered = info.retransmits() > 0 || info.probes() > 1;
+    if (isUnanswered && info.lastAckRecv() >= timeout.toMillis()) {
+      // A reset discards the unsent data, which the kernel would otherwise repeat for minutes.
+      socket.config().setSoLinger(0);
+      Channels.closeAtOnce(socket);
+    }
+  }
+
+  private static int computeIntervalSeconds(Duration timeout) {
+    return (int) Math.max(1, timeout.toSeconds() / CHECKS_PER_TIMEOUT);
   }
 
   private void scheduleCheck() {
@@ -65,20 +93,7 @@ public final class DeadConnectionDetector {
   private void closeDeadChannels() {
     isCheckScheduled = false;
     channels.removeIf(channel -> !channel.isOpen());
-    List<EpollSocketChannel> deadChannels = channels.stream().filter(this::isDead).toList();
-    for (EpollSocketChannel channel : deadChannels) {
-      // A reset discards the unsent data, which the kernel would otherwise repeat for minutes.
-      channel.config().setSoLinger(0);
-      Channels.closeAtOnce(channel);
-    }
+    List.copyOf(channels).forEach(channel -> closeIfDead(channel, timeout));
     scheduleCheck();
-  }
-
-  private boolean isDead(EpollSocketChannel channel) {
-    channel.tcpInfo(info);
-    // Window probes back off to minutes, so only unanswered ones count. The latest may be in
-    // flight.
-    boolean isUnanswered = info.retransmits() > 0 || info.probes() > 1;
-    return channel.isActive() && isUnanswered && info.lastAckRecv() >= timeoutMillis;
   }
 }

@@ -1,6 +1,7 @@
 package io.rejoindb.connection.command;
 
 import io.rejoindb.connection.command.LocalCommand.Kind;
+import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import java.util.List;
@@ -30,7 +31,7 @@ final class HandshakeCommands {
     }
     String userName = arguments.getCount() == 3 ? arguments.getText(1) : "default";
     byte[] password = arguments.getBytes(arguments.getCount() - 1);
-    return client.getSession().tryAuthenticate(userName, password) ? Reply.OK : WRONG_PASSWORD;
+    return tryAuthenticate(client, userName, password) ? Reply.OK : WRONG_PASSWORD;
   }
 
   private static Reply executeHello(CommandContext client, LocalArguments arguments) {
@@ -71,15 +72,26 @@ final class HandshakeCommands {
       }
     }
     if (userIndex > 0
-        && !client
-            .getSession()
-            .tryAuthenticate(arguments.getText(userIndex), arguments.getBytes(userIndex + 1))) {
+        && !tryAuthenticate(
+            client, arguments.getText(userIndex), arguments.getBytes(userIndex + 1))) {
       return WRONG_PASSWORD;
     }
     if (!client.getSession().isAuthenticated()) {
       return HELLO_WITHOUT_AUTH;
     }
     return nameIndex > 0 ? ClientCommands.setName(client, arguments.getText(nameIndex)) : Reply.OK;
+  }
+
+  private static boolean tryAuthenticate(CommandContext client, String userName, byte[] password) {
+    ClientSession session = client.getSession();
+    boolean isAccepted = session.tryAuthenticate(userName, password);
+    if (!isAccepted) {
+      client
+          .getConnectionContext()
+          .auditLog()
+          .recordWrongPassword(userName, session.getRemoteAddress());
+    }
+    return isAccepted;
   }
 
   private static Reply describeServer(CommandContext client) {

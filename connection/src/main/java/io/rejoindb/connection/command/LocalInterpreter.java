@@ -5,12 +5,16 @@ import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionMemory;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.resp.Reply;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and runs the local commands of one connection, and rejects commands for its back end. */
 public final class LocalInterpreter<C extends CommandContext> {
   private static final Reply NO_AUTH = Reply.error("NOAUTH Authentication required.");
+
+  /** The local commands that change the process. Those that only show its state are not audited. */
+  private static final Set<String> AUDITED_NAMES = Set.of("config|set", "slowlog|reset");
 
   private final LocalCommandTable<C> table;
   private final C client;
@@ -27,13 +31,12 @@ public final class LocalInterpreter<C extends CommandContext> {
     return command == null ? null : interpretCommand(command, words).setCommand(command.id());
   }
 
-  /** Returns the error for a command that needs {@code requiredRole}, or null if it may run. */
+  /**
+   * Returns the error for a data command that needs {@code requiredRole}, or null if it may run.
+   * One that needs the administrator is audited.
+   */
   public @Nullable Reply findAccessError(AccessRole requiredRole, String commandName) {
-    AccessRole role = client.getSession().findRole();
-    if (role == null) {
-      return NO_AUTH;
-    }
-    return role.includes(requiredRole) ? null : Errors.createNoPermission(role, commandName);
+    return checkAccess(requiredRole, commandName, requiredRole == AccessRole.ADMINISTRATOR);
   }
 
   /** Answers a command with {@code error}, which also aborts an open transaction. */
@@ -111,7 +114,25 @@ public final class LocalInterpreter<C extends CommandContext> {
 
   private @Nullable Reply findAccessError(LocalCommand<C> command) {
     return command.needsAuthentication()
-        ? findAccessError(command.requiredRole(), command.name())
+        ? checkAccess(
+            command.requiredRole(), command.name(), AUDITED_NAMES.contains(command.name()))
         : null;
+  }
+
+  private @Nullable Reply checkAccess(
+      AccessRole requiredRole, String commandName, boolean isAudited) {
+    ClientSession session = client.getSession();
+    AccessRole role = session.findRole();
+    if (role == null) {
+      return NO_AUTH;
+    }
+    boolean isPermitted = role.includes(requiredRole);
+    if (isAudited) {
+      client
+          .getConnectionContext()
+          .auditLog()
+          .recordCommand(commandName, role, isPermitted, session.getRemoteAddress());
+    }
+    return isPermitted ? null : Errors.createNoPermission(role, commandName);
   }
 }

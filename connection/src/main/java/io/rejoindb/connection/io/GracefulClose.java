@@ -55,6 +55,16 @@ public final class GracefulClose {
         : idleNanos >= stallTimeout.toNanos();
   }
 
+  /**
+   * Returns whether the socket has got input within {@code nanos}, which a busy loop may not have
+   * read.
+   */
+  public boolean hasReceivedWithin(long nanos) {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().lastDataRecv() < TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+
   /** A client that does not read still acknowledges probes, and an absent one gets repetitions. */
   private boolean isStalled(EpollTcpInfo info) {
     long silenceMillis = Math.min(info.lastAckRecv(), info.lastDataRecv());

@@ -78,24 +78,36 @@ public final class ConnectionLoop {
     connections.remove(connection);
   }
 
-  /**
-   * Runs {@code action} on this loop for each connection. It starts no thread for an unused loop.
-   */
+  /** Runs {@code action} on this loop, unless {@code connection} has left it by then. */
+  public void executeIfPresent(ManagedConnection connection, Runnable action) {
+    execute(() -> runIfPresent(connection, _ -> action.run()));
+  }
+
+  /** Runs {@code action} on this loop for each connection. */
   public void executeForEach(Consumer<ManagedConnection> action) {
-    if (isUsed && !eventLoop.isShuttingDown()) {
-      new NettyTaskLoop(eventLoop).execute(() -> List.copyOf(connections).forEach(action));
+    if (mayHaveConnections()) {
+      execute(() -> listConnections().forEach(action));
     }
   }
 
-  /** Runs {@code action} on this loop, unless {@code connection} has left it by then. */
-  public void executeIfPresent(ManagedConnection connection, Runnable action) {
+  /** Returns false if a task would only start the thread of an unused loop. */
+  boolean mayHaveConnections() {
+    return isUsed;
+  }
+
+  List<ManagedConnection> listConnections() {
+    return List.copyOf(connections);
+  }
+
+  void runIfPresent(ManagedConnection connection, Consumer<ManagedConnection> action) {
+    if (connections.contains(connection)) {
+      action.accept(connection);
+    }
+  }
+
+  void execute(Runnable task) {
     if (!eventLoop.isShuttingDown()) {
-      new NettyTaskLoop(eventLoop)
-          .execute(() -> {
-            if (connections.contains(connection)) {
-              action.run();
-            }
-          });
+      new NettyTaskLoop(eventLoop).execute(task);
     }
   }
 }

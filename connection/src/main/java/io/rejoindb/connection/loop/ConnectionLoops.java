@@ -179,6 +179,10 @@ public final class ConnectionLoops {
     allLoops.forEach(loop -> loop.executeForEach(action));
   }
 
+  List<ConnectionLoop> getAllLoops() {
+    return allLoops;
+  }
+
   public List<CommandStatistics> listCommandStatistics() {
     return allLoops.stream().map(ConnectionLoop::getCommandStatistics).toList();
   }

@@ -2,6 +2,7 @@ package io.rejoindb.connection.session;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
+import io.netty.channel.Channel;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.connection.metrics.CommandId;
@@ -48,8 +49,7 @@ public final class ClientSession {
       MemoryBudget budget,
       long nowNanos) {
     this.id = id;
-    // InetSocketAddress.toString() starts with an optional host name and a slash.
-    this.remoteAddress = remoteAddress.substring(remoteAddress.indexOf('/') + 1);
+    this.remoteAddress = remoteAddress;
     this.authenticator = authenticator;
     memory = ConnectionMemory.open(budget);
     creationNanos = nowNanos;
@@ -207,5 +207,12 @@ public final class ClientSession {
         libraryName,
         libraryVersion,
         commandCount);
+  }
+
+  /** Returns the remote address of {@code channel} as {@code host:port}. */
+  public static String formatRemoteAddress(Channel channel) {
+    // InetSocketAddress.toString() starts with an optional host name and a slash.
+    String text = String.valueOf(channel.remoteAddress());
+    return text.substring(text.indexOf('/') + 1);
   }
 }

@@ -1,8 +1,11 @@
 package io.rejoindb.connection.session;
 
+import io.rejoindb.connection.audit.AuditEvent;
+import io.rejoindb.connection.audit.AuditLog;
 import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.platform.memory.MemoryBudget;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * What all connections of a port share. Every part is thread-safe.
@@ -16,12 +19,15 @@ public record ConnectionContext(
     BooleanSupplier isMachineSaturated,
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
-    SessionRegistry sessions) {
+    SessionRegistry sessions,
+    AuditLog auditLog) {
+  /** {@code auditOutput} must not block. */
   public ConnectionContext(
       ConnectionOptions options,
       Authenticator authenticator,
       ConnectionLoops loops,
-      BooleanSupplier isMachineSaturated) {
+      BooleanSupplier isMachineSaturated,
+      Consumer<AuditEvent> auditOutput) {
     this(
         options,
         authenticator,
@@ -29,7 +35,8 @@ public record ConnectionContext(
         isMachineSaturated,
         new MemoryBudget(options.memoryBudgetBytes()),
         new RequestCountLimit(),
-        new SessionRegistry(loops));
+        new SessionRegistry(loops),
+        new AuditLog(auditOutput, loops.getCoreLoop().getEventLoop()));
   }
 
   /** Returns the monotonic time. */

@@ -31,7 +31,7 @@ public record ConnectionOptions(
         Math.min(heapBytes / 4, 512 << 20));
   }
 
-  /** Returns how long a close waits for the end of a pipeline, or for a client that has stalled. */
+  /** Returns how long a pipeline, a stalled client or a silent host may delay a close. */
   public Duration getCloseTimeout() {
     return stallTimeout.multipliedBy(STALL_TIMEOUTS_PER_CLOSE_TIMEOUT);
   }

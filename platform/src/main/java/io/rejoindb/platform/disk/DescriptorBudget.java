@@ -50,6 +50,6 @@ public record DescriptorBudget(int limit) {
   public int getClientConnectionCount() {
     int assignedCount =
         RESERVED_COUNT + getStoreFileCount() + getHttpConnectionCount() + getHandshakeCount();
-    return Math.clamp(limit - assignedCount, MIN_CONNECTION_COUNT, 10_000);
+    return Math.max(limit - assignedCount, MIN_CONNECTION_COUNT);
   }
 }

@@ -125,7 +125,8 @@ final class DataMember implements Member {
             new NodeReplica(node, topology.getOwnGroup()),
             records.getRequestService(),
             node.getEventLoop(),
-            node.getSecurity()::secureInbound);
+            node.getSecurity()::secureInbound,
+            event -> node.getEventLog().logEvent(topology.getOwnGroup(), event));
     node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
     moveHost =
         new MoveHost(

@@ -2,6 +2,7 @@ package io.rejoindb.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -51,6 +52,10 @@ public final class EventLog {
 
   public void logEvent(@Nullable GroupId group, LifecycleEvent kind, String detail) {
     addEvent(kind.name(), group, self, detail);
+  }
+
+  public void logEvent(GroupId group, AuditEvent event) {
+    addEvent(event.kind().name(), group, self, event.detail());
   }
 
   public synchronized void logEvent(LoggedEvent event) {
