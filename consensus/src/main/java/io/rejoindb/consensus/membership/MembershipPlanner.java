@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.membership;
 
+import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -175,7 +176,7 @@ public final class MembershipPlanner {
 
   private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
     long silentTime = timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
-    if (silentTime >= timing.absenceTimeout()) {
+    if (silentTime >= getAbsenceTimeout()) {
       demoteSeat(
           change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
     } else if (declarations.getAll().stream()
@@ -185,6 +186,16 @@ public final class MembershipPlanner {
         && (seat.vacant() || (peers.isGone(seat) && !removalDelayTimer.isRunning()))) {
       demoteSeat(change, seat, 1, "its process is gone");
     }
+  }
+
+  /**
+   * Without a spare voter, the next restart needs a recovery, which waits for every member that is not
+   * absent. They must become absent while this leader still has its quorum.
+   */
+  private long getAbsenceTimeout() {
+    return Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0
+        ? timing.absenceTimeout()
+        : Math.min(timing.absenceTimeout(), timing.witnessDelay());
   }
 
   private static void demoteSeat(

@@ -13,8 +13,8 @@ import java.time.Duration;
  *     another voter. It waits longer if its followers usually take longer.
  * @param storageTimeout how long a write may take before the volume counts as stalled
  * @param witnessDelay how long a recovery waits for all data members before it relies on a trusted
- *     witness
- * @param absenceTimeout how long a silent member keeps its role
+ *     witness, and how long a silent member keeps its role in a group without a spare voter
+ * @param absenceTimeout how long a silent member keeps its role otherwise
  * @param warmUpTime how long a standby needs to warm up
  * @param maxLagByteCount how much committed log a follower may lack before commits slow down
  * @param trustsWitness whether a witness may stand in for a silent data member in a recovery

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a witness the witness delay to report its position, since matching volumes may be older
- * copies. The wait is bounded, because intact volumes must recover without the witness. Every data
+ * copies. The wait for a single witness is bounded, because no one process may block intact volumes. Every data
  * member runs the timer and reports its expiry, so a restart of the coordinator does not extend it.
  */
 final class WitnessWait {
@@ -44,6 +44,13 @@ final class WitnessWait {
   /** Returns the wait of a coordinator that has no other obstacle, or null. */
   @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
     List<MemberName> missing = listMissingWitnesses(evidence);
+    if (missing.size() > 1) {
+      // A write that only a data majority has is on every witness, and no single one blocks this wait.
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
+          missing,
+          "one of " + missing + " must show that the volumes are not old copies");
+    }
     if (missing.isEmpty() || hasExpiredOnDataMajority(evidence)) {
       return null;
     }

@@ -6,7 +6,7 @@ import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.SimulatedVolume;
 import java.util.Map;
 
-/** Traces in which only the observers in other groups know that every volume is rolled back. */
+/** Traces in which only observers or witnesses know that every holder of a write is rolled back. */
 final class ObserverScenarios {
   private ObserverScenarios() {}
 
@@ -51,6 +51,22 @@ final class ObserverScenarios {
     script.getGroup().checkers().faultBound().tolerateExcess();
     script.startOn(copies);
     script.tryWrite();
+    requireRefusalUntilOriginalsReturn(script, originals);
+  }
+
+  /** A write is on A, B, C and both witnesses. The three are rolled back, and one witness starts late. */
+  static void rollBackThreeHoldersBeforeTwoWitnesses(Script script) {
+    var copies = script.copyVolumes("ABC");
+    script.partition("DE");
+    script.requireWrite();
+    var originals = script.getVolumes("ABC");
+    script.cutPower("ABCDEWX");
+    script.heal();
+    script.getGroup().checkers().faultBound().tolerateExcess();
+    script.startOn(copies);
+    script.restart("DE");
+    script.tryWrite();
+    script.restart("W");
     requireRefusalUntilOriginalsReturn(script, originals);
   }
 
