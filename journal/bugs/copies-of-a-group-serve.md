@@ -41,3 +41,6 @@ This shows that this design fails, not that every use of inode numbers does.
 A snapshot [no longer replaces](snapshot-replaces-committed-entries.md) the data of an original that returns.
 
 **Test.** `BeyondFaultBoundTest`, whose three cases with a single group are expected to fail.
+
+**Outcome.** Every recovery now waits for a majority of its observers, which closes the second way and narrows the others. Proof that arrives later stops the group.
+The rest is among the [limits](../../docs/guarantees.md#limits). See [outside evidence](../outside-evidence.md).

@@ -28,3 +28,5 @@ The first two lose writes only beyond the fault bound, in states that the group 
 Not tried: a watermark that names its history's ancestors. It would tell a successor from a sibling, but still pass a rollback to an abandoned sibling.
 
 **Tests.** `ForcedRecoveryTest` in the simulator and in `admin`. `RepeatedForcedRecoveryTest` has an expected failure for each open state.
+
+**Outcome.** The epoch case is closed: a forced recovery now [waits for a majority of the observers](../outside-evidence.md), which can be started on empty volumes. A later epoch that only a minority knew stops the group at once, instead of at its next power cut.

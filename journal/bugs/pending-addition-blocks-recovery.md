@@ -19,3 +19,5 @@ The attempt served the overwritten value, while the unchanged build waits. It wa
 A mark in `group-changes` changes its format. An outdated copy of that file, or of the unspent bootstrap file, would disable the check.
 
 **Test.** `OutsideWatermarkTest.groupWithOneEmptyVolumeRecoversBeforeAnAddedGroupIsCreated` is expected to fail.
+
+Since every recovery waits for its observers, this also applies to intact volumes, in a cluster whose pending groups hold half of those. The test is now `groupRecoversBeforeAnAddedGroupIsCreated`.

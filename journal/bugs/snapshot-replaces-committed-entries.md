@@ -16,3 +16,6 @@ Setting the data aside before every snapshot after a recovery was rejected, sinc
 **Cost.** Up to about 200 bytes in a row that each batch rewrites; speed was not measured. `verify` omits the list from its digest, because replicas begin it at different entries.
 
 **Tests.** `DivergedVolumeTest` and `AppliedStateRowTest`.
+
+**Outcome.** Both limits are gone in format 6. A second row lists every recovery, and the leader compares a returning volume's report with it before it offers a snapshot. The group stops instead of refusing the volume.
+`DivergedVolumeTest` has cases with 24 recoveries and with a small disk. See [outside evidence](../outside-evidence.md).

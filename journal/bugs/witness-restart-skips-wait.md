@@ -14,3 +14,5 @@
   - A coordinator on an earlier build neither waits for the witness nor retains its position, and such a member relays nothing.
 - **Tests:** in `UnwitnessedWriteTest`, `refusesAfterARestartOfAWitnessThatStartedLast`, `refusesWithoutTheWitnessWhileOneMemberRetainsItsPosition` and `refusesAfterTheWitnessLosesItsVolumeUntilAForcedRecovery`.
   Two expected failures show the limits: `refusesWithoutTheWitnessAfterAllDataMembersRestartAtOnce`, and `EarlierBuildTest.mixedBuildsWaitForTheWitnessBeforeRecoveringFromCopies`.
+
+**Outcome.** The coordinator now saves the position when it refuses, and `refusesWithoutTheWitnessAfterAllDataMembersRestartAtOnce` passes. A witness that starts after the recovery [stops the group](../outside-evidence.md).

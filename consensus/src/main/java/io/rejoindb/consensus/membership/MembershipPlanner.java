@@ -1,10 +1,10 @@
 package io.rejoindb.consensus.membership;
 
-import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
@@ -189,8 +189,8 @@ public final class MembershipPlanner {
   }
 
   /**
-   * Without a spare voter, the next restart needs a recovery, which waits for every member that is not
-   * absent. They must become absent while this leader still has its quorum.
+   * Without a spare voter, the next restart needs a recovery, which waits for every member that is
+   * not absent. They must become absent while this leader still has its quorum.
    */
   private long getAbsenceTimeout() {
     return Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0

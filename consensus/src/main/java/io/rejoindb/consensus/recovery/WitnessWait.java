@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a witness the witness delay to report its position, since matching volumes may be older
- * copies. The wait for a single witness is bounded, because no one process may block intact volumes. Every data
- * member runs the timer and reports its expiry, so a restart of the coordinator does not extend it.
+ * copies. The wait for a single witness is bounded, because no one process may block intact
+ * volumes. Every data member runs the timer and reports its expiry, so a restart of the coordinator
+ * does not extend it.
  */
 final class WitnessWait {
   private final ReplicaState state;
@@ -45,7 +46,8 @@ final class WitnessWait {
   @Nullable RecoveryObstacle findObstacle(Evidence evidence) {
     List<MemberName> missing = listMissingWitnesses(evidence);
     if (missing.size() > 1) {
-      // A write that only a data majority has is on every witness, and no single one blocks this wait.
+      // A write that only a data majority has is on every witness, and no single one blocks this
+      // wait.
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS,
           missing,

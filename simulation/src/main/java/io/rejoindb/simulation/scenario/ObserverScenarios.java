@@ -54,7 +54,10 @@ final class ObserverScenarios {
     requireRefusalUntilOriginalsReturn(script, originals);
   }
 
-  /** A write is on A, B, C and both witnesses. The three are rolled back, and one witness starts late. */
+  /**
+   * A write is on A, B, C and both witnesses. The three are rolled back, and one witness starts
+   * late.
+   */
   static void rollBackThreeHoldersBeforeTwoWitnesses(Script script) {
     var copies = script.copyVolumes("ABC");
     script.partition("DE");

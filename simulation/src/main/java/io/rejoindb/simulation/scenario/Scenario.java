@@ -66,8 +66,9 @@ public enum Scenario {
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
   START_EMPTY_BESIDE_WITNESS_VOTER(
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
-  ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES(5, 2, Witness.UNTRUSTED, ObserverScenarios::rollBackThreeHoldersBeforeTwoWitnesses),
-DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),
+  ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES(
+      5, 2, Witness.UNTRUSTED, ObserverScenarios::rollBackThreeHoldersBeforeTwoWitnesses),
+  DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
   PAUSE_DUPLICATES_IN_TURN(3, 0, RecoveryScenarios::pauseDuplicatesInTurn),
   ABANDON_HISTORY_OF_MAJORITY(
@@ -175,17 +176,13 @@ DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declare
    * Returns the production timeouts, except that a silent member becomes absent after two seconds.
    */
   private static HostSettings createSettings(Witness witness) {
-    return createSettings(Timing.DEFAULT.withAbsenceTimeout(2 * SECOND).withWitnessTrust(witness == Witness.TRUSTED));
+    return createSettings(
+        Timing.DEFAULT.withAbsenceTimeout(2 * SECOND).withWitnessTrust(witness == Witness.TRUSTED));
   }
 
   static HostSettings createSettings(Timing timing) {
-    return new HostSettings(timing,
-        HostSettings.createStorageOptions(4_096),
-        5 * MILLISECOND,
-        MILLISECOND,
-        0,
-        true,
-        0);
+    return new HostSettings(
+        timing, HostSettings.createStorageOptions(4_096), 5 * MILLISECOND, MILLISECOND, 0, true, 0);
   }
 
   /** Runs the scenario. {@code seed} varies only delays, latencies and ids. */

@@ -231,9 +231,9 @@ enum Mutation {
       Scenario.START_TWO_EMPTY_BESIDE_ONE_WITNESS,
       new Patch("RecoveryConditions", "unseenCount <= evidence", "1 <= evidence")),
   TIMEOUT_REPLACES_BOTH_WITNESSES(
-Scenario.ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES,
-new Patch("WitnessWait", "missing.size() > 1", "false")),
-SYNC_NEEDS_NO_QUORUM(
+      Scenario.ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES,
+      new Patch("WitnessWait", "missing.size() > 1", "false")),
+  SYNC_NEEDS_NO_QUORUM(
       Scenario.RESTORE_ALL_VOLUMES_AFTER_SYNC,
       new Patch("ObserverSync", "answers.hasQuorum()", "true")),
   /** Rule 7 of release 0.1.0. */
