@@ -164,6 +164,12 @@ public final class Volume implements ImageProvider, Closeable {
     shared.getStore().apply(entries);
   }
 
+  /** Returns whether the volume has a log, all of which precedes format 5. Does not block. */
+  public boolean hasOnlyEarlierFormats() {
+    return !root.getFormat().isAtLeast(GroupFormat.EARLIEST_WRITTEN)
+        && getLogSummary().lastPosition().isAfter(LogPosition.ZERO);
+  }
+
   /** Calls {@link LogFormatScanner#scanFormat} for the unapplied entries, on any thread. */
   public @Nullable GroupFormat scanUnappliedFormat() throws IOException {
     try (Closeable _ = shared.lockForReading()) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * Rolls one group with {@code benchmarks/site/slice.py}, on loopback addresses. If {@code
- * REJOINDB_EARLIER_LAUNCHER} is set, that build and its client run under this build's generator.
+ * REJOINDB_PREVIOUS_LAUNCHER} is set, that build and its client run under this build's generator.
  */
 class SliceScriptTest {
   @RegisterExtension final Clusters clusters = new Clusters();
@@ -79,7 +79,7 @@ class SliceScriptTest {
     clusters.closeLater(ports);
     Path launcher = Cli.getLauncher().script();
     Path measuredLauncher =
-        Path.of(System.getenv().getOrDefault("REJOINDB_EARLIER_LAUNCHER", launcher.toString()));
+        Path.of(System.getenv().getOrDefault("REJOINDB_PREVIOUS_LAUNCHER", launcher.toString()));
     Path bundle = clusters.createDirectory().resolve("bundle");
     runScript(
         0,

@@ -6,58 +6,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.LeaderMover;
 import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.Directories;
-import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Treatment;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Replaces an earlier build by this one, back and again, one process at a time, and finalizes the
- * upgrade, all under checked load. {@code REJOINDB_EARLIER_LAUNCHER} names the {@code rejoindb}
- * script of release 0.1.0, and {@code REJOINDB_PREVIOUS_LAUNCHER} that of the latest release; CI
- * sets them. Without one, a second installation of this build stands in, which tests the procedure
- * only.
+ * Replaces the latest release by this build, one process at a time. {@code
+ * REJOINDB_PREVIOUS_LAUNCHER} names its {@code rejoindb} script; CI sets it.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RollingUpgradeTest {
-  static final String LAUNCHER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
   private static final GroupId GROUP = new GroupId(0);
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 1);
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
+  private Path previousLauncher;
+  private Installation installation;
   private LocalCluster cluster;
+  private RejoinClient client;
   private BackgroundLoad load;
-  private Path launcherLink;
 
-  @ParameterizedTest
-  @ValueSource(strings = {LAUNCHER_VARIABLE, "REJOINDB_PREVIOUS_LAUNCHER"})
-  void upgradeAndDowngradeKeepEveryVolumeAndFailNoRequest(String variable) throws Exception {
-    Path earlierLauncher = findEarlierLauncher(variable).toRealPath();
-    launcherLink =
-        Files.createSymbolicLink(clusters.createDirectory().resolve("rejoindb"), earlierLauncher);
+  @BeforeEach
+  void startPreviousRelease() throws Exception {
+    previousLauncher = Installation.getLauncherOf(Installation.PREVIOUS_VARIABLE);
+    installation = new Installation(clusters.createDirectory(), previousLauncher);
     cluster =
         clusters.start(
-            clusters.create(
-                Clusters.createLayout(1, 1),
-                0,
-                Clusters.STABLE_LEADER,
-                new Launcher(launcherLink)));
-    RejoinClient client = clusters.connect(cluster);
+            clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER, installation.getLauncher()));
+    client = clusters.connect(cluster);
+    assertThat(readFormat()).isEqualTo(GroupFormat.ENTRY_MARKS);
+  }
+
+  @Test
+  void upgradeAndDowngradeKeepEveryVolumeAndFailNoRequest() throws Exception {
     load = clusters.startLoad(cluster);
+    PreviousClientLoad previousLoad =
+        clusters.closeLater(
+            new PreviousClientLoad(previousLauncher, cluster, clusters.createDirectory()));
     SampleRecords beforeUpgrade = new SampleRecords(client, "before-upgrade");
     SampleRecords afterUpgrade = new SampleRecords(client, "after-upgrade");
 
@@ -67,8 +72,8 @@ class RollingUpgradeTest {
     afterUpgrade.writeAll();
     ChunkedSampleRecords largeRecords = new ChunkedSampleRecords(client, "large");
     largeRecords.writeAll();
-    GroupFormat earlierFormat = readFormat();
-    replaceEveryProcess(earlierLauncher);
+    assertThat(readFormat()).isEqualTo(GroupFormat.ENTRY_MARKS);
+    replaceEveryProcess(previousLauncher);
 
     beforeUpgrade.assertIntact();
     afterUpgrade.assertIntact();
@@ -77,23 +82,50 @@ class RollingUpgradeTest {
     replaceEveryProcess(Cli.getLauncher().script());
     Cli.assertSucceeds("finalize-upgrade", "--config", cluster.getConfig().getFile());
     assertThat(readFormat()).isEqualTo(GroupFormat.LATEST);
-    if (variable.equals(LAUNCHER_VARIABLE) && System.getenv(variable) != null) {
-      assertThat(earlierFormat).as("format after a large value").isEqualTo(GroupFormat.INITIAL);
-      assertRefusesUnchangedVolume(earlierLauncher);
-    }
+    assertRefusesUnchangedVolume();
     beforeUpgrade.assertIntact();
     afterUpgrade.assertIntact();
     largeRecords.assertIntact();
     load.verifyNoFailedRequest();
+    previousLoad.verifyNoFailedRequest();
   }
 
-  private void assertRefusesUnchangedVolume(Path earlierLauncher) throws Exception {
+  /** Each count of upgraded processes gives the coordinators and the observers another mix. */
+  @Test
+  void mixedClusterRecoversFromAPowerCutAtEachStep() throws Exception {
+    List<MemberName> names = LAYOUT.getAllProcesses();
+    for (int upgradedCount = 1; upgradedCount < names.size(); upgradedCount++) {
+      cluster.killAll();
+      installation.selectThisBuild();
+      cluster.start(names.subList(0, upgradedCount));
+      names.stream()
+          .limit(upgradedCount)
+          .map(cluster::getProcess)
+          .forEach(RollingUpgradeTest::waitForJvm);
+      installation.selectLauncher(previousLauncher);
+      cluster.start(names.subList(upgradedCount, names.size()));
+      cluster.waitUntilHealthy();
+
+      for (String key : List.of("a", "b")) {
+        assertThat(client.execute(Commands.increment(key, 1))).isEqualTo(upgradedCount);
+      }
+    }
+  }
+
+  /** The launcher has then resolved its link. */
+  private static void waitForJvm(ServerProcess process) {
+    Conditions.waitUntil(
+        "the start of a JVM",
+        () -> process.getHandle().info().command().orElse("").endsWith("/java"));
+  }
+
+  private void assertRefusesUnchangedVolume() throws Exception {
     SampleVolumesTest.assertReplicasAgree(cluster); // Every member has then applied the activation.
     MemberName name = cluster.getLayout().getMemberName(GROUP, 1);
     assertThat(cluster.getProcess(name).stop()).isZero();
     Path volume = cluster.getVolumes().getVolume(name);
     Path copy = cluster.getVolumes().copyIdleVolume(name, volume);
-    selectLauncher(earlierLauncher);
+    installation.selectLauncher(previousLauncher);
     ServerProcess process = cluster.start(name);
     process.waitForEvent("VOLUME_REFUSED", TIMEOUT);
     load.waitForWrites();
@@ -107,7 +139,7 @@ class RollingUpgradeTest {
           .as("first difference in %s", file)
           .isEqualTo(-1);
     }
-    selectLauncher(Cli.getLauncher().script());
+    installation.selectThisBuild();
     cluster.start(name).waitForEvent("PROVEN", TIMEOUT);
     assertThat(cluster.getProcess(name).findTreatment()).contains(Treatment.ADMITTED);
   }
@@ -116,14 +148,9 @@ class RollingUpgradeTest {
     return cluster.waitUntil(GROUP, GroupStatus::available).format();
   }
 
-  private void selectLauncher(Path launcher) throws IOException {
-    Files.delete(launcherLink);
-    Files.createSymbolicLink(launcherLink, launcher);
-  }
-
   /** The first replaced member leads for a while, so that each build follows the other. */
   private void replaceEveryProcess(Path launcher) throws Exception {
-    selectLauncher(launcher);
+    installation.selectLauncher(launcher);
     List<MemberName> names = cluster.getLayout().getAllProcesses();
     for (MemberName name : names) {
       assertThat(cluster.getProcess(name).stop()).isZero();
@@ -137,18 +164,8 @@ class RollingUpgradeTest {
         load.waitForWrites();
         new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, new Poller(TIMEOUT, _ -> {}));
         load.waitForWrites();
-        SampleVolumesTest.assertDigestsAgree(cluster);
+        SampleVolumesTest.assertReplicasAgree(cluster);
       }
     }
-  }
-
-  private Path findEarlierLauncher(String variable) throws IOException {
-    String configuredPath = System.getenv(variable);
-    if (configuredPath != null) {
-      return Path.of(configuredPath);
-    }
-    Path installation = clusters.createDirectory().resolve("installation");
-    Directories.copyTree(Cli.getLauncher().script().getParent(), installation);
-    return installation.resolve("rejoindb");
   }
 }

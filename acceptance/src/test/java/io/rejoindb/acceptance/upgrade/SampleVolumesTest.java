@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.StoreDirectories;
-import io.rejoindb.admin.Poller;
-import io.rejoindb.admin.operation.SlotClaims;
-import io.rejoindb.admin.operation.StateVerifier;
-import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -30,7 +26,6 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,6 +55,13 @@ class SampleVolumesTest {
         ARCHIVE_DIRECTORY.resolve("cluster-format-" + formatVersion + ".zip"), formatVersion >= 2);
   }
 
+  /** The named commits wrote these themselves. */
+  @ParameterizedTest
+  @ValueSource(strings = {"c4fbff9", "ad7e6fde", "4e782122"})
+  void volumesOfAReleasedCommitOpenWhole(String commit) throws Exception {
+    assertOpensWhole(ARCHIVE_DIRECTORY.resolve("commit-" + commit + ".zip"), true);
+  }
+
   @Test
   void volumesOfTheFirstReleaseOpenWholeAndMigrate() throws Exception {
     LocalCluster cluster = assertOpensWhole(ARCHIVE_DIRECTORY.resolve(RELEASE_ARCHIVE_NAME), true);
@@ -86,7 +88,13 @@ class SampleVolumesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {RELEASE_ARCHIVE_NAME, "cluster-format-4.zip"})
+  @ValueSource(
+      strings = {
+        RELEASE_ARCHIVE_NAME,
+        "cluster-format-4.zip",
+        "commit-ad7e6fde.zip",
+        "commit-4e782122.zip"
+      })
   void checkedInBackupRestoresWhole(String archiveName) throws Exception {
     Path backups = clusters.createDirectory().resolve("backups");
     try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE_DIRECTORY.resolve(archiveName))) {
@@ -125,7 +133,7 @@ class SampleVolumesTest {
       cluster.waitUntilHealthy();
       new SampleRecords(client, tag).writeAll();
       new ChunkedSampleRecords(client, tag).writeAll();
-      assertDigestsAgree(cluster); // Logs a digest marker.
+      assertReplicasAgree(cluster); // Logs a digest marker.
     }
     cluster.killAll();
 
@@ -190,21 +198,5 @@ class SampleVolumesTest {
   static void assertReplicasAgree(LocalCluster cluster) throws Exception {
     Cli.assertSucceeds(
         "verify", "--config", cluster.getConfig().getFile(), "--request-timeout", "30s");
-  }
-
-  /** For a cluster with members of an earlier build, whose files {@code verify} cannot confirm. */
-  static void assertDigestsAgree(LocalCluster cluster) {
-    StateVerifier verifier =
-        new StateVerifier(cluster.getAdmin(), () -> new Poller(Duration.ofMinutes(10), _ -> {}));
-    for (GroupId group : cluster.getLayout().getGroups()) {
-      StateVerifier.GroupDigests digests = verifier.verifyGroup(group);
-      assertThat(digests.members())
-          .hasSize(cluster.getLayout().groupSize())
-          .allMatch(member -> member.report().state() == DigestReport.State.COMPUTED);
-      assertThat(digests.members().stream().map(member -> member.report().detail()).distinct())
-          .hasSize(1);
-    }
-    SlotClaims.checkCoverage(cluster.getAdmin())
-        .ifPresent(coverage -> assertThat(SlotClaims.describeProblems(coverage)).isEmpty());
   }
 }

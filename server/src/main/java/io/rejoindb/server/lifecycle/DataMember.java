@@ -226,10 +226,31 @@ final class DataMember implements Member {
     storage.startScrubbing(
         node.getConfig().get(Settings.SCRUB_INTERVAL), () -> node.getView(group).leader() != null);
     moveHost.attachVolume(disk);
+    refuseUnfinalizedLeaders(volume);
     newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmUpState();
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(volume, storage);
+  }
+
+  /**
+   * Ends a rolling upgrade from a group that release 0.2.0 has not finalized at its first member.
+   */
+  private void refuseUnfinalizedLeaders(Volume volume) {
+    // An empty volume has earlier formats too, while it copies the start of a log.
+    boolean wasUnfinalized = volume.hasOnlyEarlierFormats();
+    node.getNetwork()
+        .setPreviousLeaderFilter(leader -> {
+          boolean isRefused = wasUnfinalized && volume.hasOnlyEarlierFormats();
+          if (isRefused) {
+            node.getSignals()
+                .raiseExit(
+                    ExitCode.INVALID_CONFIGURATION,
+                    "the volume predates group format 5, and leader %s runs release 0.2.0; go back to 0.2.0 and run its finalize-upgrade, or stop all processes before starting this release (docs/upgrade.md)"
+                        .formatted(leader.name()));
+          }
+          return !isRefused;
+        });
   }
 
   @Override

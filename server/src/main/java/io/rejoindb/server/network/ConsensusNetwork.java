@@ -9,6 +9,8 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
+import io.rejoindb.consensus.codec.PeerProtocol;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -28,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,7 @@ public final class ConsensusNetwork {
   private final Map<UUID, Link> links = new HashMap<>();
   private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
   private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
+  private volatile Predicate<ProcessInfo> previousLeaderFilter = _ -> true;
   private Reachability reachability = Reachability.UNCONFIRMED;
   private int nextCoreNumber;
   private boolean refreshPending;
@@ -101,6 +105,11 @@ public final class ConsensusNetwork {
         ownAddressMillis,
         ownAddressMillis,
         TimeUnit.MILLISECONDS);
+  }
+
+  /** Drops the entries of a leader on peer protocol 3 unless {@code filter} accepts its process. */
+  public void setPreviousLeaderFilter(Predicate<ProcessInfo> filter) {
+    previousLeaderFilter = filter;
   }
 
   /** Returns the network of a new core, which has no events until {@link #attachCore}. */
@@ -326,7 +335,10 @@ public final class ConsensusNetwork {
         HostedCore sender = link.findCore(message.senderNumber());
         if (recipient != null
             && sender != null
-            && sender.group().equals(recipient.getCore().group())) {
+            && sender.group().equals(recipient.getCore().group())
+            && (link.getProtocol() != PeerProtocol.V3
+                || !(message.envelope().message() instanceof Message.Append)
+                || previousLeaderFilter.test(link.getRemote()))) {
           recipient.getListener().onMessage(sender.peer(), message.envelope());
         }
       }

@@ -57,6 +57,10 @@ final class Link {
     return remote;
   }
 
+  PeerProtocol getProtocol() {
+    return protocol;
+  }
+
   boolean supports(Frame frame) {
     return protocol.isAtLeast(FrameCodec.getFirstProtocol(frame));
   }

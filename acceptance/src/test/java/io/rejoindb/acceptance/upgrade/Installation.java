@@ -1,0 +1,44 @@
+package io.rejoindb.acceptance.upgrade;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.testbed.cluster.Launcher;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A link to the launcher of one release, which the processes that start from now on run. */
+final class Installation {
+  /** Names the launcher of release 0.1.0. */
+  static final String EARLIER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
+
+  /** Names the launcher of the latest release. */
+  static final String PREVIOUS_VARIABLE = "REJOINDB_PREVIOUS_LAUNCHER";
+
+  private final Path link;
+
+  Installation(Path directory, Path launcher) throws IOException {
+    link = directory.resolve("rejoindb");
+    selectLauncher(launcher);
+  }
+
+  /** Returns the launcher that {@code variable} names, or skips the test. */
+  static Path getLauncherOf(String variable) throws IOException {
+    assumeTrue(System.getenv(variable) != null, variable + " is not set");
+    return Path.of(System.getenv(variable)).toRealPath();
+  }
+
+  Launcher getLauncher() {
+    return new Launcher(link);
+  }
+
+  void selectLauncher(Path launcher) throws IOException {
+    Files.deleteIfExists(link);
+    Files.createSymbolicLink(link, launcher.toRealPath());
+  }
+
+  void selectThisBuild() throws IOException {
+    selectLauncher(Cli.getLauncher().script());
+  }
+}
