@@ -216,3 +216,17 @@ These follow the changed promises of [outside evidence](outside-evidence.md). No
 | `MisplacedVolumesTest`, `OutsideWatermarkTest` | The first also starts the observers. The second starts the rolled-back group before them, and its expected failure needs no empty volume. |
 | `DivergedVolumeTest` | It requires the group to stop, instead of the volume to be refused. |
 | Mutants `SUPERSEDED_PROCESS_REPORTS`, `RECOVERY_IGNORES_VERIFYING_DONOR`, `LISTED_GENERATION_PREVENTS_SUPERSESSION`, `LOG_DISCARDED_WITH_STORE`, `RECOVERY_PRECEDES_WITNESS_VETO`, `WITNESS_POSITION_IGNORED`, and two for retired names | A new rule also prevents their wrong answer, so they remove it too. `TIMEOUT_REPLACES_OBSERVERS` replaces `RECOVERY_PRECEDES_OTHER_GROUPS`. A forced history with too low an epoch now fails as `Convergence`. |
+
+## The deletion of the code for older peers
+
+By the change's author; no second reader has judged these yet.
+
+| Test | What changed | Why |
+| --- | --- | --- |
+| `RollingUpgradeTest` | It starts from 0.2.0 only, with two groups of three instead of one of five, and also runs that release's client. A new case cuts the power at each step. | Nothing older may roll. |
+| `EarlierBuildTest`, `UpgradeWithOtherLayoutTest` | Replaced by `UnsupportedUpgradeTest`, which keeps the case of a wrong group count | They mixed this build with 0.1.0, which is now refused. |
+| `WorkloadPlan`, the mutant `MIGRATION_DAMAGES_CHUNKS` | Seeds start in format 5 or 6, so none migrates chunks | **Weaker.** No build writes the earlier formats. `FormatMigrationTest` remains. |
+| `FormatMigrationTest`, `FetchMemoryTest`, `GroupStateTest` | They convert rows to the earlier format instead of writing it. An activation during staging became a value that was left staged. | The same |
+| `TimelineTest` | The expected failure for a cursor without a mark became a test that a group of format 4 issues none | No leader issues such a cursor for its own entries. |
+| `ClockMutationTest`, `KeysNeverExpireEarly` | Two moved anchors. A missing clock sample is no longer a violation. | It now only delays the agreed time. |
+| `SlowStoreTest`, `VoterClocksTest`, `RecoveryConditionsTest`, `GossipTest`, `OnceTest`, `TokenTableTest`, `RecoveryOperationsTest` | Cases for peer protocols 1 and 2, or for serving in formats 1 to 4, are deleted | So is their code. |

@@ -16,3 +16,5 @@ Instead the client reports the time since its handshake, before a call and at mo
 **Cost.** One read of the wall clock for each call. A forward step of that clock ends the retries of a write with an unknown outcome. One small command for each 2 s of a busy connection. After a long suspend, a client's first write is refused and retried on a new connection.
 
 **Test.** `CallCompletionTest.sendsNoCallAfterAPausePastItsDeadline` and `resendsNoWriteAfterASuspendThatOnlyTheWallClockShows`; `reportsTheElapsedTimeBeforeACallAndIgnoresAnError` and `DeliveryDelayTest`.
+
+**Outcome.** Every supported server keeps tokens for at least 10 minutes, and the Java clients before 0.2.0 are no longer supported. See [the deletion](../older-peers.md).

@@ -8,3 +8,5 @@
 Accepting a wrong group in `RJ.SESSION` would remove the check that keeps a client from a recycled address, and compare one group's watermark with another's log. Upgrade the Java clients before the first move, as the [runbook](../../docs/runbook.md) says.
 
 **Test.** `EarlierBuildTest.earlierClientWritesAfterASlotMove`, expected to fail, runs that client.
+
+**Outcome.** That client is no longer supported; the upgrade guide has the step. See [the deletion](../older-peers.md).

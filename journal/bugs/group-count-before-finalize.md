@@ -17,3 +17,5 @@ Exiting at a mismatch was rejected: one misconfigured process of 0.1.0 would hav
 **Cost.** One more short connection for each link to a replica of 0.1.0, which must be reachable at its address from the upgraded one.
 
 **Test.** `UpgradeWithOtherLayoutTest`.
+
+**Outcome.** A process that does not compare layouts in its handshake can no longer connect, and the first leader replicates the layout. See [the deletion](../older-peers.md).

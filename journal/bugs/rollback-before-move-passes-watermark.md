@@ -20,3 +20,5 @@ An independent test of the change showed that a client of ad7e6fde cannot use a 
 
 **Tests.** `JavaClientTest.clientThatNeverUsedTheSourceDetectsARollbackToBeforeAMove`, `SlotEpochsTest` and `RejoinClientTest.watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots`.
 `rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs`, expected to fail, has a leader of an earlier release.
+
+**Outcome.** A leader without slot epochs has peer protocol 2 or lower, and can no longer be part of a cluster. See [the deletion](../older-peers.md).

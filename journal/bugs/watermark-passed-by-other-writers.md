@@ -12,3 +12,5 @@
 - **Cost:** a client that was idle for over 1,024 such sessions gets `ROLLEDBACK` without a loss, and a cursor `CURSOREXPIRED`. Also group format 5, which needs `finalize-upgrade`, and cursor version 2, which is issued only in that format. Each entry has 24 more bytes, and a session's first entry up to 16 KiB more. Speed was not measured.
 - **Limits:** a watermark or cursor from before format 5 gets only the earlier check. It has nothing else to compare, and refusing it would stop every running client and consumer at `finalize-upgrade`. An earlier Java client loses its mark until the next refresh if a member that has not led answers a refresh on a connection that had none.
 - **Tests:** `TimelineTest`, whose `cursorWithoutAMarkIsRefusedAfterARollback` is expected to fail, `FeedRecoveryTest`, `FeedRollbackTest`, `WatermarkTest` and `JavaClientTest.watermarkAndCursorDetectARollbackAfterOtherClientsHaveWritten`.
+
+**Outcome.** Every leader now writes marks: it raises an earlier format with its first entry (`TimelineTest.firstCursorOfAGroupInAnEarlierFormatDetectsARollback`). A cursor or watermark that an earlier release issued has no mark until its next use; the upgrade guide says so. See [the deletion](../older-peers.md).
