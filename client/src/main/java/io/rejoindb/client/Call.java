@@ -34,6 +34,9 @@ final class Call<T> implements Request {
   /** Is set before the submission of a call that must reach this group, whoever owns its slot. */
   @Nullable Integer groupId;
 
+  /** Is set before the submission of a call that must delay no other on its connection. */
+  boolean isSlow;
+
   // Written by PendingCalls, from the time at which the I/O thread takes the call.
   @Nullable PendingCalls pendingCalls;
   @Nullable Call<?> previousPending;
@@ -147,7 +150,7 @@ final class Call<T> implements Request {
       return;
     }
     if (token == null) {
-      token = getRouter().tokenGenerator.generateToken();
+      token = getRouter().generateToken(this);
     }
     if (command.kind == Command.Kind.FLUSH) {
       RespEncoder.writeRequest(out, new Arguments().addAll(command.arguments).add(token).toArray());

@@ -55,6 +55,18 @@ final class CallTracker {
     topologyLoader.requestLoad();
   }
 
+  /**
+   * Takes the next step towards a connection like that of {@code other}, which has {@code slot}.
+   */
+  void prepareConnection(int slot, GroupRouter other) {
+    if (hasTopology && getRouter(slot).getGroupId() == other.getGroupId()) {
+      getRouter(slot).connectLike(other);
+      scheduleTick();
+    } else {
+      requestTopology();
+    }
+  }
+
   /** Makes {@link #failAllCalls} end {@code call}. It neither allocates nor throws. */
   void addCall(Call<?> call) {
     pendingCalls.add(call);

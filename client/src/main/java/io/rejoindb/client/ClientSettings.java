@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of a {@link ClientBuilder} that I/O threads use.
  *
- * @param shedsLoad false if the caller applies backpressure, so that no call is refused for load
+ * @param isProxy whether the calls are those of unrelated clients. The caller then applies
+ *     backpressure, so that none is refused for load.
  */
 record ClientSettings(
     Supplier<? extends Collection<String>> seedSupplier,
@@ -18,7 +19,7 @@ record ClientSettings(
     @Nullable SslContext sslContext,
     Duration timeout,
     int maxQueuedCalls,
-    boolean shedsLoad,
+    boolean isProxy,
     RespVersion version,
     long maxReplyBytes) {
 
@@ -37,7 +38,7 @@ record ClientSettings(
         sslContext,
         timeout,
         maxQueuedCalls,
-        true,
+        false,
         RespVersion.RESP2,
         Long.MAX_VALUE);
   }

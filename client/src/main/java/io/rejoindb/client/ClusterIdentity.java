@@ -17,16 +17,6 @@ final class ClusterIdentity {
 
   private static final byte[][] RESP3_REQUEST = Arguments.encodeAll("HELLO", "3");
 
-  /** Concurrent calls have no order, so one refused write need not stop the others. */
-  private static final byte[][] CAPABILITIES_REQUEST =
-      Arguments.encodeAll(
-          "CLIENT",
-          "CAPA",
-          "independent-writes",
-          "group-redirects",
-          "feed-progress",
-          "elapsed-time");
-
   /** Separates the history id of a saved watermark from the ranges of {@link #slotEpochs}. */
   private static final String RANGES_SEPARATOR = "/";
 
@@ -70,7 +60,7 @@ final class ClusterIdentity {
     return reportedId.equals(clusterId.get());
   }
 
-  /** Records the position in a reply to {@code RJ.WATERMARK}, if it has one. */
+  /** Records the position in a reply to {@code RJ.WATERMARK} or in a push message, if any. */
   void recordWatermark(Reply watermarkReply) {
     if (watermarkReply instanceof Reply.SimpleError) {
       return;
@@ -84,10 +74,7 @@ final class ClusterIdentity {
               historyId.toText(),
               Replies.toLong(fields.get(3)),
               Replies.toLong(fields.get(4))));
-      List<SlotEpochs.EpochRange> ranges = SlotEpochs.findRanges(watermarkReply);
-      if (ranges != null) {
-        slotEpochs.recordRanges(groupId, ranges);
-      }
+      slotEpochs.recordRanges(groupId, SlotEpochs.listRanges(watermarkReply));
     }
   }
 
@@ -97,10 +84,23 @@ final class ClusterIdentity {
   }
 
   /** Returns the handshake for a member of a group, with that group's watermark if there is one. */
-  List<byte[][]> createHandshake(int groupId, RespVersion version) {
-    return version == RespVersion.RESP2
-        ? List.of(createSessionRequest(groupId), CAPABILITIES_REQUEST)
-        : List.of(RESP3_REQUEST, createSessionRequest(groupId), CAPABILITIES_REQUEST);
+  List<byte[][]> createHandshake(int groupId, ClientSettings settings) {
+    // Concurrent calls have no order, so one refused write need not stop the others.
+    Arguments capabilities =
+        new Arguments(
+            "CLIENT",
+            "CAPA",
+            "independent-writes",
+            "group-redirects",
+            "feed-progress",
+            "elapsed-time",
+            "watermark-push");
+    if (settings.isProxy()) {
+      capabilities.add("multiplexed");
+    }
+    return settings.version() == RespVersion.RESP2
+        ? List.of(createSessionRequest(groupId), capabilities.toArray())
+        : List.of(RESP3_REQUEST, createSessionRequest(groupId), capabilities.toArray());
   }
 
   byte[][] createSessionRequest(int groupId) {

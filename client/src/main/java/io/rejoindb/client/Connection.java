@@ -43,13 +43,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final BiConsumer<Connection, Throwable> closeListener;
   private final ReplyReader replyReader;
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
-  private final ArrayDeque<Request> priorityRequests = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
+
+  /** The calls in {@link #unsent} and {@link #inFlight}, by {@link TrafficClass}. */
+  private final int[] callCounts = new int[TrafficClass.values().length];
 
   private @Nullable Channel channel;
   private int pendingHandshakeReplyCount;
   private boolean isFlushScheduled;
+  private boolean wasEstablished;
   private boolean isClosed;
   private long lastProgressNanos;
   private long handshakeEndNanos;
@@ -150,6 +153,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (reply instanceof Reply.SimpleError error) {
       close(new ErrorReplyException(error));
     } else if (--pendingHandshakeReplyCount == 0) {
+      wasEstablished = true;
       handshakeEndNanos = context.getNanos();
       lastElapsedReportNanos = handshakeEndNanos;
       scheduleFlush();
@@ -158,20 +162,18 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Queues a request. All requests queued in one pass of the event loop share a system call. */
   void send(Request request) {
-    enqueueRequest(unsent, request);
-  }
-
-  /** Queues an internal request ahead of the unsent ones of {@link #send}. */
-  void sendWithPriority(Request request) {
-    enqueueRequest(priorityRequests, request);
-  }
-
-  private void enqueueRequest(ArrayDeque<Request> queue, Request request) {
     if (getPendingCount() == 0) {
       lastProgressNanos = context.getNanos();
     }
-    queue.add(request);
+    unsent.add(request);
+    countCall(request, 1);
     scheduleFlush();
+  }
+
+  private void countCall(Request request, int addedCount) {
+    if (request instanceof Call<?> call) {
+      callCounts[call.getTrafficClass().ordinal()] += addedCount;
+    }
   }
 
   private void scheduleFlush() {
@@ -188,10 +190,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     try {
-      while (!(unsent.isEmpty() && priorityRequests.isEmpty()) && ready.isWritable()) {
-        while (!priorityRequests.isEmpty()) {
-          unsent.addFirst(priorityRequests.removeLast());
-        }
+      while (!unsent.isEmpty() && ready.isWritable()) {
         sendBatch(ready);
       }
     } catch (RuntimeException | Error failure) {
@@ -215,6 +214,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
           reportElapsedTimeIfDue(nowNanos, batch);
           batchBytes = batch.writerIndex();
           encodeRequest(request, batch);
+        } else {
+          countCall(call, -1);
         }
       } catch (RuntimeException | Error failure) {
         ready.writeAndFlush(batch.writerIndex(batchBytes), ready.voidPromise());
@@ -222,6 +223,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
           throw failure;
         }
         unsent.remove(call);
+        countCall(call, -1);
         call.fail("cannot be encoded", failure);
         return;
       }
@@ -231,7 +233,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /**
    * Lets the server refuse a write that is delayed until the token of another attempt may have
-   * expired. Servers of earlier releases reply with an error, which is ignored.
+   * expired.
    */
   private void reportElapsedTimeIfDue(long nowNanos, ByteBuf batch) {
     if (nowNanos - lastElapsedReportNanos >= ELAPSED_REPORT_INTERVAL_NANOS) {
@@ -257,12 +259,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   int getPendingCount() {
-    return priorityRequests.size() + unsent.size() + inFlight.size();
+    return unsent.size() + inFlight.size();
+  }
+
+  /** Returns whether the handshake has succeeded, even if the connection has closed since. */
+  boolean wasEstablished() {
+    return wasEstablished;
   }
 
   boolean hasCalls() {
-    return unsent.stream().anyMatch(Call.class::isInstance)
-        || inFlight.stream().anyMatch(Call.class::isInstance);
+    return hasCalls(TrafficClass.READ) || hasCalls(TrafficClass.WRITE);
+  }
+
+  boolean hasCalls(TrafficClass trafficClass) {
+    return callCounts[trafficClass.ordinal()] > 0;
   }
 
   /** Returns whether many requests are pending, or the socket's buffer is full. */
@@ -291,7 +301,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   void removeDoneCalls() {
-    unsent.removeIf(request -> request instanceof Call<?> call && call.isDone());
+    unsent.removeIf(request -> {
+      boolean isDone = request instanceof Call<?> call && call.isDone();
+      countCall(request, isDone ? -1 : 0);
+      return isDone;
+    });
   }
 
   /** Closes the socket, notifies the close listener, and then ends all pending requests. */
@@ -312,9 +326,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     while (!inFlight.isEmpty()) {
       inFlight.remove().onConnectionClosed(true, cause);
     }
-    while (!priorityRequests.isEmpty()) {
-      priorityRequests.remove().onConnectionClosed(false, cause);
-    }
     while (!unsent.isEmpty()) {
       unsent.remove().onConnectionClosed(false, cause);
     }
@@ -325,21 +336,30 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     lastProgressNanos = context.getNanos();
     try {
       for (Reply reply; !isClosed && (reply = readReply(in)) != null; ) {
-        Request request = inFlight.peek();
-        if (request == null) {
-          throw new IOException(address + " sent a reply without a request: " + reply);
-        }
-        if (replyReader.wasSkipped() && request instanceof Call<?> call) {
-          call.fail("got a reply of over " + context.settings().maxReplyBytes() + " bytes", null);
-        }
-        Reply merged = request.mergeReply(reply);
-        if (merged != null) {
-          inFlight.remove().onReply(this, merged);
+        if (replyReader.wasPush()) {
+          context.identity().recordWatermark(reply);
+        } else {
+          handleReply(reply);
         }
       }
     } catch (IOException | RuntimeException | Error failure) {
       // The rest of the input is lost. Netty's own handling allocates before it reports that.
       close(failure);
+    }
+  }
+
+  private void handleReply(Reply reply) throws IOException {
+    Request request = inFlight.peek();
+    if (request == null) {
+      throw new IOException(address + " sent a reply without a request: " + reply);
+    }
+    if (replyReader.wasSkipped() && request instanceof Call<?> call) {
+      call.fail("got a reply of over " + context.settings().maxReplyBytes() + " bytes", null);
+    }
+    Reply merged = request.mergeReply(reply);
+    if (merged != null) {
+      countCall(request, -1);
+      inFlight.remove().onReply(this, merged);
     }
   }
 

@@ -37,6 +37,22 @@ final class Dispatcher {
     this.drainTask = tracker.guardTask(this::drainInbox);
   }
 
+  /**
+   * Thread-safe. Returns null before the first topology, and may return a former owner's router.
+   */
+  @Nullable GroupRouter findRouter(int slot) {
+    return tracker.hasTopology() ? tracker.getRouter(slot) : null;
+  }
+
+  /** Thread-safe. See {@link CallTracker#prepareConnection}. */
+  void prepareConnection(int slot, GroupRouter other) {
+    synchronized (inboxLock) {
+      if (closeReason == null) {
+        eventLoop.execute(() -> tracker.prepareConnection(slot, other));
+      }
+    }
+  }
+
   boolean isCurrentThread() {
     return eventLoop.inEventLoop();
   }

@@ -46,7 +46,7 @@ public final class EngineFactory implements AutoCloseable {
             settings.sslContext(),
             settings.timeout(),
             /* maxQueuedCalls= */ Integer.MAX_VALUE,
-            /* shedsLoad= */ false,
+            /* isProxy= */ true,
             version,
             maxReplyBytes);
     return new RoutingEngine(new IoContext(host, engineSettings, identity));

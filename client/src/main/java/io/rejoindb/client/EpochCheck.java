@@ -1,7 +1,6 @@
 package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,24 +23,19 @@ record EpochCheck(
     if (reply instanceof Reply.SimpleError error) {
       return error;
     }
-    List<SlotEpochs.EpochRange> ranges = SlotEpochs.findRanges(reply);
-    if (ranges == null) {
-      identity.slotEpochs.removeOwner(slot, latestOwner);
-    } else {
-      SlotEpochs.EpochRange range =
-          ranges.stream()
-              .filter(each -> each.firstSlot() <= slot && slot <= each.lastSlot())
-              .findFirst()
-              .orElse(null);
-      if (range == null) {
-        return new Reply.SimpleError(
-            "NOTAPPLIED the leader or the owner of slot " + slot + " is changing");
-      }
-      if (range.epoch() < latestOwner.epoch()) {
-        return new Reply.SimpleError(
-            "ROLLEDBACK the client saw slot %d at group %d in epoch %d, but another group serves it in epoch %d"
-                .formatted(slot, latestOwner.groupId(), latestOwner.epoch(), range.epoch()));
-      }
+    SlotEpochs.EpochRange range =
+        SlotEpochs.listRanges(reply).stream()
+            .filter(each -> each.firstSlot() <= slot && slot <= each.lastSlot())
+            .findFirst()
+            .orElse(null);
+    if (range == null) {
+      return new Reply.SimpleError(
+          "NOTAPPLIED the leader or the owner of slot " + slot + " is changing");
+    }
+    if (range.epoch() < latestOwner.epoch()) {
+      return new Reply.SimpleError(
+          "ROLLEDBACK the client saw slot %d at group %d in epoch %d, but another group serves it in epoch %d"
+              .formatted(slot, latestOwner.groupId(), latestOwner.epoch(), range.epoch()));
     }
     identity.recordWatermark(reply);
     return null;

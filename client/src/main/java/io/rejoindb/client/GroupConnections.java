@@ -2,72 +2,160 @@ package io.rejoindb.client;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that carry one group's calls: one per {@link TrafficClass} to the leader, opened
- * on first use; idle ones to its standby; and those to former leaders, which stay open while they
- * still deliver replies.
+ * The connections that carry one group's calls: those to the leader, as many idle ones to its
+ * standby, and those to former leaders, which stay open while they still deliver replies.
+ *
+ * <p>All calls share one connection to the leader. Replies arrive in request order, so a further
+ * one is opened once reads and writes delay each other, and for calls that are marked as slow. It
+ * is optional: if the leader refuses it, its calls use the shared one. It closes when idle.
  */
 final class GroupConnections {
   /** After this silence a connection is assumed broken. Above the server's hold time. */
   static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** So many calls within one interval, each behind one of the other class, are a backlog too. */
+  private static final int MAX_DELAYED_CALL_COUNT = 8;
+
+  private static final long DELAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REOPEN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** What a connection to the leader carries. */
+  private enum Role {
+    SHARED,
+    /** The calls of {@link #separateClass}. */
+    SEPARATE,
+    SLOW_CALLS
+  }
+
   private final IoContext context;
   private final int groupId;
   private final Consumer<Throwable> leaderFailureListener;
-  private final Map<TrafficClass, Connection> leaderConnections = new EnumMap<>(TrafficClass.class);
-  private final Map<TrafficClass, Connection> standbyConnections =
-      new EnumMap<>(TrafficClass.class);
+  private final Map<Role, Connection> leaderConnections = new EnumMap<>(Role.class);
+  private final List<Connection> standbyConnections = new ArrayList<>();
   private final List<Connection> openConnections = new ArrayList<>();
+
+  private volatile boolean hasEstablishedConnection;
+  private TrafficClass separateClass = TrafficClass.READ;
+  private int delayedCallCount;
+  private long delayIntervalStartNanos;
+
+  /** No optional connection is opened before this time. */
+  private long nextOpenNanos;
 
   GroupConnections(IoContext context, int groupId, Consumer<Throwable> leaderFailureListener) {
     this.context = context;
     this.groupId = groupId;
     this.leaderFailureListener = leaderFailureListener;
+    this.delayIntervalStartNanos = context.getNanos();
+    this.nextOpenNanos = delayIntervalStartNanos;
   }
 
-  Connection getOrOpen(TrafficClass trafficClass, ServerAddress leader) {
-    Connection connection = leaderConnections.get(trafficClass);
-    if (connection != null) {
-      return connection;
+  /** Returns the connection to {@code leader} for {@code call}, which it may have just opened. */
+  Connection selectConnection(Call<?> call, ServerAddress leader) {
+    Role role = selectRole(call);
+    Connection connection = leaderConnections.get(role);
+    if (connection == null) {
+      connection = takeOrOpenConnection(leader);
+      leaderConnections.put(role, connection);
+      if (role != Role.SHARED) {
+        scheduleIdleCheck(role, connection);
+      }
     }
-    connection = standbyConnections.get(trafficClass);
-    if (connection != null && connection.address.equals(leader)) {
-      standbyConnections.remove(trafficClass);
-      // The watermark has advanced since the handshake. A mismatch fails the calls that follow.
-      connection.sendWithPriority(
-          Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));
-    } else {
-      connection = openConnection(leader);
-    }
-    leaderConnections.put(trafficClass, connection);
     return connection;
   }
 
-  /**
-   * Opens a connection to {@code standby} for each one with calls to the leader, unless it exists.
-   */
+  private Role selectRole(Call<?> call) {
+    Connection shared = leaderConnections.get(Role.SHARED);
+    if (call.isSlow) {
+      return leaderConnections.containsKey(Role.SLOW_CALLS) || mayOpenOptionalConnection()
+          ? Role.SLOW_CALLS
+          : Role.SHARED;
+    }
+    TrafficClass trafficClass = call.getTrafficClass();
+    if (leaderConnections.containsKey(Role.SEPARATE)) {
+      return trafficClass == separateClass ? Role.SEPARATE : Role.SHARED;
+    }
+    if (shared != null
+        && shared.hasCalls(trafficClass.getOther())
+        && (shared.hasBacklog() || countDelayedCall() >= MAX_DELAYED_CALL_COUNT)
+        && mayOpenOptionalConnection()) {
+      separateClass = trafficClass;
+      return Role.SEPARATE;
+    }
+    return Role.SHARED;
+  }
+
+  /** Returns the number of delayed calls in the current interval, including this one. */
+  private int countDelayedCall() {
+    long nowNanos = context.getNanos();
+    if (nowNanos - delayIntervalStartNanos >= DELAY_INTERVAL_NANOS) {
+      delayIntervalStartNanos = nowNanos;
+      delayedCallCount = 0;
+    }
+    return ++delayedCallCount;
+  }
+
+  private boolean mayOpenOptionalConnection() {
+    return context.getNanos() - nextOpenNanos >= 0;
+  }
+
+  private Connection takeOrOpenConnection(ServerAddress leader) {
+    if (standbyConnections.isEmpty() || !standbyConnections.get(0).address.equals(leader)) {
+      return openConnection(leader);
+    }
+    Connection promoted = standbyConnections.remove(0);
+    // The watermark has advanced since the handshake. A mismatch fails the calls that follow.
+    promoted.send(
+        Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));
+    return promoted;
+  }
+
+  private void scheduleIdleCheck(Role role, Connection connection) {
+    context.scheduleTask(IDLE_TIMEOUT_NANOS, () -> checkIdleness(role, connection));
+  }
+
+  private void checkIdleness(Role role, Connection connection) {
+    if (!connection.equals(leaderConnections.get(role))) {
+      return;
+    }
+    long nowNanos = context.getNanos();
+    if (connection.getPendingCount() > 0
+        || nowNanos - connection.getLastProgressNanos() < IDLE_TIMEOUT_NANOS) {
+      scheduleIdleCheck(role, connection);
+      return;
+    }
+    leaderConnections.remove(role);
+    trimStandbyConnections();
+    closeStaleConnections(nowNanos);
+  }
+
+  /** Keeps as many connections to {@code standby} as there are to the leader. */
   void connectToStandby(ServerAddress standby) {
-    for (TrafficClass trafficClass : leaderConnections.keySet()) {
-      Connection connection = standbyConnections.get(trafficClass);
-      if (trafficClass != TrafficClass.REFRESH
-          && (connection == null || !connection.address.equals(standby))) {
-        standbyConnections.put(trafficClass, openConnection(standby));
-      }
+    standbyConnections.removeIf(connection -> !connection.address.equals(standby));
+    trimStandbyConnections();
+    while (standbyConnections.size() < leaderConnections.size()) {
+      standbyConnections.add(openConnection(standby));
+    }
+  }
+
+  private void trimStandbyConnections() {
+    while (standbyConnections.size() > Math.max(1, leaderConnections.size())) {
+      standbyConnections.remove(standbyConnections.size() - 1);
     }
   }
 
   /** Returns an established connection to the standby, unless that is {@code leader}. */
   @Nullable Connection findStandbyConnection(@Nullable ServerAddress leader) {
-    for (Connection connection : standbyConnections.values()) {
+    for (Connection connection : standbyConnections) {
       if (connection.isEstablished() && !connection.address.equals(leader)) {
         return connection;
       }
@@ -77,33 +165,27 @@ final class GroupConnections {
 
   private Connection openConnection(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
-    connection.open(context.identity().createHandshake(groupId, context.settings().version()));
+    connection.open(context.identity().createHandshake(groupId, context.settings()));
     // After this request, a leader that hands over redirects at once, and a standby holds calls
     // that arrive before it knows of the change.
-    connection.send(Request.createInternal(GroupRefresher.STANDBY_REQUEST, reply -> {}));
+    connection.send(
+        Request.createInternal(StandbyRefresher.STANDBY_REQUEST, reply -> updateEstablishedFlag()));
     openConnections.add(connection);
     return connection;
   }
 
-  /** Prefers the fewest pending requests, and then the latest progress. */
-  Optional<Connection> findLeaderConnection() {
-    long nowNanos = context.getNanos();
-    return leaderConnections.values().stream()
-        .min(
-            Comparator.comparingInt(Connection::getPendingCount)
-                .thenComparingLong(connection -> nowNanos - connection.getLastProgressNanos()));
+  private void updateEstablishedFlag() {
+    hasEstablishedConnection = openConnections.stream().anyMatch(Connection::isEstablished);
   }
 
-  /**
-   * Returns a connection to {@code leader} without a backlog of calls, and opens one if necessary.
-   */
-  Connection selectRefreshConnection(ServerAddress leader) {
-    TrafficClass spareClass =
-        leaderConnections.containsKey(TrafficClass.READ) ? TrafficClass.REFRESH : TrafficClass.READ;
-    return leaderConnections.values().stream()
-        .filter(connection -> !connection.hasBacklog())
-        .findFirst()
-        .orElseGet(() -> getOrOpen(spareClass, leader));
+  /** Thread-safe. */
+  boolean hasEstablishedConnection() {
+    return hasEstablishedConnection;
+  }
+
+  /** Opens the shared connection ahead of the first call. */
+  void connectToLeader(ServerAddress leader) {
+    leaderConnections.computeIfAbsent(Role.SHARED, role -> takeOrOpenConnection(leader));
   }
 
   void onLeaderChanged() {
@@ -133,8 +215,7 @@ final class GroupConnections {
     for (Connection connection : List.copyOf(openConnections)) {
       long silenceNanos = connection.getSilenceNanos(nowNanos);
       boolean isCurrent =
-          leaderConnections.containsValue(connection)
-              || standbyConnections.containsValue(connection);
+          leaderConnections.containsValue(connection) || standbyConnections.contains(connection);
       boolean isStale =
           isCurrent
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
@@ -158,11 +239,20 @@ final class GroupConnections {
 
   private void onConnectionClosed(Connection connection, Throwable cause) {
     openConnections.remove(connection);
-    standbyConnections.values().remove(connection);
-    // A leader at its connection limit refuses that of a refresh, and still serves the other.
-    if (leaderConnections.values().remove(connection)
-        && (leaderConnections.isEmpty() || connection.hasCalls())) {
+    standbyConnections.remove(connection);
+    updateEstablishedFlag();
+    if (!leaderConnections.values().remove(connection)) {
+      return;
+    }
+    if (leaderConnections.isEmpty() || (connection.wasEstablished() && connection.hasCalls())) {
       leaderFailureListener.accept(cause);
+      return;
+    }
+    // A leader at its connection limit refuses a further one, and still serves the others.
+    nextOpenNanos = context.getNanos() + REOPEN_DELAY_NANOS;
+    if (!leaderConnections.containsKey(Role.SHARED)) {
+      Role remainingRole = leaderConnections.keySet().iterator().next();
+      leaderConnections.put(Role.SHARED, leaderConnections.remove(remainingRole));
     }
   }
 }

@@ -22,13 +22,17 @@ final class GroupRouter implements LeaderSearch.Listener {
   private static final int MAX_BACKOFF_SHIFT = 8;
   private static final int MAX_OVERLOAD_RETRIES = 1024;
 
-  final TokenGenerator tokenGenerator;
   final LoadShedder shedder;
   final SlotRouter slotRouter;
 
   private final IoContext context;
+
+  /** Slow calls have their own stream, because a token that others overtake needs a lookup. */
+  private final TokenGenerator tokens;
+
+  private final TokenGenerator slowCallTokens;
   private final int groupId;
-  private final GroupRefresher refresher;
+  private final StandbyRefresher standbyRefresher;
 
   private final GroupConnections connections;
   private final CallQueue awaitingLeader;
@@ -37,31 +41,27 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Least recently reported first. */
   private final Set<ServerAddress> members = new LinkedHashSet<>();
 
-  private @Nullable ServerAddress leader;
+  private volatile @Nullable ServerAddress leader;
 
-  /** Whether {@link #leader} has served a call or probe, so its watermark covers earlier writes. */
+  /** Whether {@link #leader} has served a call or probe. */
   private boolean isLeaderConfirmed;
 
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
   private long nextProbeNanos;
 
-  GroupRouter(
-      IoContext context,
-      int groupCount,
-      GroupLayout layout,
-      SlotRouter slotRouter,
-      LoadShedder shedder) {
+  GroupRouter(IoContext context, GroupLayout layout, SlotRouter slotRouter, LoadShedder shedder) {
     this.context = context;
     this.groupId = layout.groupId();
     this.slotRouter = slotRouter;
     this.connections = new GroupConnections(context, groupId, this::onLeaderFailed);
-    this.refresher = new GroupRefresher(context, connections, groupCount);
+    this.standbyRefresher = new StandbyRefresher(context, connections);
     // The shedder has admitted these calls, by traffic class.
     this.awaitingLeader = new CallQueue(Integer.MAX_VALUE);
     this.inBackoff = new CallQueue(Integer.MAX_VALUE);
     this.shedder = shedder;
-    this.tokenGenerator = new TokenGenerator(context.host().createUniqueId());
+    this.tokens = new TokenGenerator(context.host().createUniqueId());
+    this.slowCallTokens = new TokenGenerator(context.host().createUniqueId());
     this.nextProbeNanos = context.getNanos();
     this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
   }
@@ -72,6 +72,10 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   int getGroupId() {
     return groupId;
+  }
+
+  byte[] generateToken(Call<?> call) {
+    return (call.isSlow ? slowCallTokens : tokens).generateToken();
   }
 
   long getNanos() {
@@ -87,17 +91,32 @@ final class GroupRouter implements LeaderSearch.Listener {
     return leader == null ? routingFailure : null;
   }
 
+  /** Thread-safe. */
+  boolean hasEstablishedConnection() {
+    return connections.hasEstablishedConnection();
+  }
+
+  /** Connects to the leader that {@code other}, this group's router on another thread, uses. */
+  void connectLike(GroupRouter other) {
+    ServerAddress address = other.leader;
+    if (address != null && other.groupId == groupId && !hasEstablishedConnection()) {
+      setLeader(address);
+      connections.connectToLeader(address);
+    }
+  }
+
   void route(Call<?> call) {
     call.setRouter(this);
-    if (leader == null) {
+    ServerAddress current = leader;
+    if (current == null) {
       awaitingLeader.addOrFail(call);
       startSearch();
       return;
     }
-    Connection connection = connections.getOrOpen(call.getTrafficClass(), leader);
+    Connection connection = connections.selectConnection(call, current);
     connection.send(call);
     if (isLeaderConfirmed) {
-      refresher.onCallSent(connection, call.startNanos);
+      standbyRefresher.onCallSent(connection, call.startNanos);
     }
   }
 
@@ -138,12 +157,11 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   /** A brief overload is retried. In a lasting one, retries would multiply the load. */
   boolean canRetryOverload() {
-    return !context.settings().shedsLoad()
+    return context.settings().isProxy()
         || (!shedder.isShedding() && inBackoff.getSize() < MAX_OVERLOAD_RETRIES);
   }
 
   void onCallSucceeded(ServerAddress source) {
-    refresher.onCallSucceeded();
     isLeaderConfirmed = isLeaderConfirmed || source.equals(leader);
     if (search != null && source.equals(leader)) {
       context.probeDelay().recordNeedlessProbe(context.getNanos());
@@ -186,7 +204,6 @@ final class GroupRouter implements LeaderSearch.Listener {
       routingFailure = rejection;
       if (rejection.getCode().equals("ROLLEDBACK")) {
         awaitingLeader.drainTo(call -> call.fail(rejection));
-        cancelRefresh();
       }
     } else if (routingFailure == null) {
       routingFailure = cause;
@@ -248,63 +265,22 @@ final class GroupRouter implements LeaderSearch.Listener {
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
     }
-    if (context.settings().shedsLoad()) {
+    if (!context.settings().isProxy()) {
       shedder.updateLimit(nowNanos);
     }
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
-    if (refresher.isOverdue(nowNanos)) {
-      refreshWatermark(hasCalls);
-      hasCalls = true;
-    }
-    if (leader != null && isLeaderConfirmed) {
-      refresher.repeatRefreshIfDue(leader, nowNanos);
-    }
     if (!hasCalls) {
       stopSearch();
     } else if (search != null && search.needsAddresses(nowNanos, 2 * probeDelayNanos)) {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       slotRouter.requestTopology();
     }
-    return hasCalls || refresher.isStale() || shedder.isShedding();
-  }
-
-  /** Without a confirmed leader it starts a search, unless pending calls will find one. */
-  private void refreshWatermark(boolean hasCalls) {
-    ServerAddress current = leader;
-    if (current != null && isLeaderConfirmed) {
-      refresher.sendRequests(
-          connections
-              .findLeaderConnection()
-              .orElseGet(() -> connections.getOrOpen(TrafficClass.READ, current)));
-    } else if (!hasCalls && (current != null || search == null)) {
-      setLeader(null);
-      startSearch();
-    }
+    return hasCalls || shedder.isShedding();
   }
 
   void drainWaitingCalls(Consumer<Call<?>> consumer) {
     awaitingLeader.drainTo(consumer);
-  }
-
-  /**
-   * A rollback of all groups would return the slot to this one, so its watermark must cover the
-   * release.
-   */
-  void onSlotReleased() {
-    refresher.markStale();
-  }
-
-  /** A group without slots may have been removed, so only its known leader is asked. */
-  void cancelRefreshIfSearching() {
-    if (search != null) {
-      cancelRefresh();
-    }
-  }
-
-  /** Stops waiting for a watermark, because the group may never have a leader again. */
-  private void cancelRefresh() {
-    refresher.cancelRefresh();
   }
 
   void removeDoneCalls() {
@@ -316,6 +292,5 @@ final class GroupRouter implements LeaderSearch.Listener {
   void close() {
     stopSearch();
     connections.closeAll();
-    cancelRefresh();
   }
 }

@@ -145,7 +145,7 @@ final class LeaderSearch {
   private void connect(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
     connections.put(address, connection);
-    connection.open(context.identity().createHandshake(groupId, context.settings().version()));
+    connection.open(context.identity().createHandshake(groupId, context.settings()));
     sendProbe(connection);
   }
 

@@ -33,6 +33,9 @@ public final class RejoinClient implements AutoCloseable {
    */
   private final List<Dispatcher> dispatchers;
 
+  /** For small calls, and for large ones. */
+  private final List<DispatcherSelector> selectors;
+
   /** A feed has its own connections, on which its requests may block. */
   private final Set<Dispatcher> feedDispatchers = ConcurrentHashMap.newKeySet();
 
@@ -46,6 +49,10 @@ public final class RejoinClient implements AutoCloseable {
         IntStream.range(0, 2 * ioThreadCount)
             .mapToObj(index -> createDispatcher(index, unansweredCount))
             .toList();
+    this.selectors =
+        List.of(
+            new DispatcherSelector(dispatchers.subList(0, ioThreadCount)),
+            new DispatcherSelector(dispatchers.subList(ioThreadCount, 2 * ioThreadCount)));
   }
 
   private Dispatcher createDispatcher(int index, LongAdder unansweredCount) {
@@ -131,8 +138,10 @@ public final class RejoinClient implements AutoCloseable {
 
   private Dispatcher selectDispatcher(Call<?> call) {
     int currentIndex = findCurrentDispatcherIndex();
-    int index = (currentIndex >= 0 ? currentIndex : call.slot) % ioThreadCount;
-    return dispatchers.get(call.command.isLarge() ? ioThreadCount + index : index);
+    int firstIndex = call.command.isLarge() ? ioThreadCount : 0;
+    return currentIndex >= 0
+        ? dispatchers.get(firstIndex + currentIndex % ioThreadCount)
+        : selectors.get(firstIndex / ioThreadCount).selectDispatcher(call);
   }
 
   /**

@@ -18,9 +18,15 @@ final class ReplyReader {
   private final long maxReplyBytes;
   private long partialReplyBytes;
   private boolean wasSkipped;
+  private boolean wasPush;
 
   ReplyReader(long maxReplyBytes) {
     this.maxReplyBytes = maxReplyBytes;
+  }
+
+  /** Returns whether the last value answers no request. */
+  boolean wasPush() {
+    return wasPush;
   }
 
   /** Returns whether the last reply exceeded {@code maxReplyBytes}, and so is incomplete. */
@@ -42,7 +48,8 @@ final class ReplyReader {
     int inputBytes = in.readableBytes();
     Reply reply = current.decode(in);
     partialReplyBytes += inputBytes - in.readableBytes();
-    wasSkipped = partialReplyBytes > maxReplyBytes;
+    wasPush = current.isPush();
+    wasSkipped = !wasPush && partialReplyBytes > maxReplyBytes;
     if (reply != null) {
       partialReplyBytes = 0;
     } else if (wasSkipped) {

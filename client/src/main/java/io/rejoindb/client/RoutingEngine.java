@@ -56,6 +56,7 @@ public final class RoutingEngine {
 
   private CallHandle startCall(Command<Reply> command, Consumer<Reply> listener) {
     EngineCall handle = new EngineCall(command, listener);
+    handle.call.isSlow = command.isLarge();
     if (isClosed) {
       context.host().getEventLoop().execute(() -> handle.call.fail(CallQueue.CLOSED_REASON, null));
     } else {

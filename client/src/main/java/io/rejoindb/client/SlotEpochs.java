@@ -28,12 +28,14 @@ final class SlotEpochs {
   /** An inclusive range of slots with one epoch. */
   record EpochRange(int firstSlot, int lastSlot, long epoch) {}
 
-  /** Returns the ranges in a reply to {@code RJ.WATERMARK}, or null for an earlier release's. */
-  static @Nullable List<EpochRange> findRanges(Reply watermarkReply) {
+  /**
+   * Returns the ranges in a reply to {@code RJ.WATERMARK}. A push message has only changed ones.
+   */
+  static List<EpochRange> listRanges(Reply watermarkReply) {
     List<Reply> fields = Replies.toList(watermarkReply);
     return fields.size() > REPLY_FIELD_INDEX
         ? parseRanges(Replies.toText(fields.get(REPLY_FIELD_INDEX)))
-        : null;
+        : List.of();
   }
 
   /** Parses a comma-separated list of {@code first-last:epoch}. */
@@ -69,11 +71,6 @@ final class SlotEpochs {
                     : known);
       }
     }
-  }
-
-  /** Removes the owner of {@code slot} if it is still {@code expected}. */
-  void removeOwner(int slot, Owner expected) {
-    ownersBySlot.updateAndGet(slot, known -> expected.equals(known) ? null : known);
   }
 
   /** Returns the text for {@link #parseRanges} of each group that is a latest owner. */

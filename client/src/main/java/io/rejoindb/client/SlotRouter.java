@@ -2,6 +2,7 @@ package io.rejoindb.client;
 
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,6 @@ final class SlotRouter {
   private final Supplier<LoadShedder> shedderFactory;
   private final Map<Integer, GroupRouter> routersByGroup = new LinkedHashMap<>();
   private final GroupRouter[] routersBySlot = new GroupRouter[HashSlots.SLOT_COUNT];
-  private int groupCount;
 
   SlotRouter(
       IoContext context, TopologyLoader topologyLoader, Supplier<LoadShedder> shedderFactory) {
@@ -45,7 +45,6 @@ final class SlotRouter {
 
   void setTopology(List<GroupLayout> ranges) {
     Set<Integer> groupIds = ranges.stream().map(GroupLayout::groupId).collect(Collectors.toSet());
-    groupCount = groupIds.size();
     ranges.forEach(this::assignRange);
     routersByGroup.forEach((groupId, router) -> {
       if (groupIds.contains(groupId)) {
@@ -53,7 +52,6 @@ final class SlotRouter {
       } else {
         // Only a listed group can tell the addresses of one without slots, or that it was removed.
         router.drainWaitingCalls(call -> routersBySlot[call.slot].route(call));
-        router.cancelRefreshIfSearching();
       }
     });
   }
@@ -76,15 +74,8 @@ final class SlotRouter {
   private void assignRange(GroupLayout range) {
     GroupRouter router =
         routersByGroup.computeIfAbsent(
-            range.groupId(),
-            id -> new GroupRouter(context, groupCount, range, this, shedderFactory.get()));
+            range.groupId(), id -> new GroupRouter(context, range, this, shedderFactory.get()));
     router.addMembers(range.members());
-    for (int slot = range.firstSlot(); slot <= range.lastSlot(); slot++) {
-      GroupRouter formerOwner = routersBySlot[slot];
-      if (formerOwner != null && formerOwner != router) {
-        formerOwner.onSlotReleased();
-      }
-      routersBySlot[slot] = router;
-    }
+    Arrays.fill(routersBySlot, range.firstSlot(), range.lastSlot() + 1, router);
   }
 }

@@ -1,17 +1,15 @@
 package io.rejoindb.client;
 
-/**
- * The kind of traffic on a connection. Replies arrive in request order, so a read would otherwise
- * wait for an unrelated write's commit.
- */
+/** The kinds of calls that have separate backlogs, and under load separate connections. */
 enum TrafficClass {
   READ,
-  WRITE,
-
-  /** No calls: only the refreshes of a watermark, while the other connections are busy. */
-  REFRESH;
+  WRITE;
 
   static TrafficClass selectTrafficClass(Command<?> command) {
     return command.kind == Command.Kind.READ ? READ : WRITE;
+  }
+
+  TrafficClass getOther() {
+    return this == READ ? WRITE : READ;
   }
 }

@@ -45,7 +45,7 @@ final class FakeServer implements AutoCloseable {
   volatile long commitIndex = 7;
   volatile String clusterId = "cluster";
 
-  /** The last field of a watermark, or null to reply as an earlier release. */
+  /** The last field of a watermark, or null to omit it. */
   volatile String slotEpochs;
 
   /** While set, data requests and probes get no reply. */
@@ -110,6 +110,7 @@ final class FakeServer implements AutoCloseable {
     RequestDecoder decoder = new RequestDecoder(RequestLimits.DEFAULT);
     ByteBuf in = Unpooled.buffer();
     boolean isStalled = false;
+    boolean acceptsPushes = false;
     try (socket) {
       while (in.clear().writeBytes(socket.getInputStream(), 1 << 16) > 0 && !listener.isClosed()) {
         ByteBuf out = Unpooled.buffer();
@@ -118,12 +119,19 @@ final class FakeServer implements AutoCloseable {
           if (words.get(0).equals("RJ.STANDBY")) {
             standbySockets.add(socket);
           }
+          boolean isDataRequest = List.of("RJ.ONCE", "RJ.VERSION").contains(words.get(0));
           Reply reply = answer(words);
           if (DISCONNECT.equals(reply)) {
             return;
           }
           isStalled |= reply == null;
+          acceptsPushes |= words.contains("watermark-push");
           if (!isStalled) {
+            if (acceptsPushes && isDataRequest && !(reply instanceof Reply.SimpleError)) {
+              int typeIndex = out.writerIndex();
+              describeWatermark().encode(out, RespVersion.RESP2);
+              out.setByte(typeIndex, '>');
+            }
             reply.encode(out, RespVersion.RESP2);
           }
         }

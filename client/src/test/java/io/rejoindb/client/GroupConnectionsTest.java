@@ -35,8 +35,7 @@ class GroupConnectionsTest {
       Call<Reply> call =
           new Call<>(write.withoutToken(), IGNORING_CALLBACK, Duration.ofMinutes(5).toNanos());
       ServerAddress address = ServerAddress.parse(server.getAddress());
-      Connection connection =
-          loop.submit(() -> connections.getOrOpen(TrafficClass.WRITE, address)).get();
+      Connection connection = loop.submit(() -> connections.selectConnection(call, address)).get();
       loop.submit(() -> connection.send(call)).get();
       while (server.dataRequests.isEmpty()) {
         Thread.sleep(5);

@@ -104,8 +104,6 @@ class GroupRouterTest {
             new ClusterIdentity(null, List.of()));
     return new GroupRouter(
         context,
-
-        /* groupCount= */ 1,
         new GroupLayout(0, HashSlots.SLOT_COUNT - 1, /* groupId= */ 0, List.of()),
         new SlotRouter(context, new TopologyLoader(context, groups -> {}), () -> shedder),
         shedder);

@@ -17,8 +17,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routing, retries and failure types, against scripted servers. The first is the leader. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -82,39 +83,13 @@ class RejoinClientTest {
       first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + added.getAddress()));
 
       assertThat(client.execute(WRITE)).isOne();
+      added.groupId = 7;
+      listServers().forEach(server -> server.members = List.of(added));
       assertThat(client.execute(READ)).isOne();
 
       assertThat(first.dataRequests).hasSize(2);
       assertThat(added.dataRequests).hasSize(2).first().isEqualTo(first.dataRequests.get(0));
-      assertThat(added.sessionRequests).containsOnly(List.of("RJ.SESSION", "cluster", "7"));
-    }
-  }
-
-  /** After a rollback of all groups to before the move, only that watermark is checked. */
-  @Test
-  void watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots() throws Exception {
-    try (FakeServer added = new FakeServer()) {
-      first.commitIndex = 123;
-      first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + added.getAddress()));
-
-      assertThat(client.execute(WRITE)).isOne();
-
-      waitUntil(() -> client.getWatermarks().contains(new Watermark(0, "history", 1, 123)));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The watermark of an earlier release's leader has no slot epochs",
-      withExceptions = AssertionError.class)
-  void rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs() throws Exception {
-    try (FakeServer formerOwner = new FakeServer()) {
-      client.execute(WRITE);
-      waitUntil(() -> !client.getWatermarks().isEmpty());
-      listServers().forEach(server -> server.commitIndex = 1);
-      first.script.add(Reply.error("OTHERGROUP 7 0 16383 " + formerOwner.getAddress()));
-
-      assertThatThrownBy(() -> client.execute(READ)).hasMessageContaining("ROLLEDBACK");
+      assertThat(added.sessionRequests).contains(List.of("RJ.SESSION", "cluster", "7"));
     }
   }
 
@@ -166,18 +141,6 @@ class RejoinClientTest {
 
       assertThat(owner.dataRequests).hasSize(1);
     }
-  }
-
-  @Test
-  void idleClientRefreshesItsWatermarkAtTheSuccessorOfAFailedLeader() throws Exception {
-    third.commitIndex = 123;
-    client.execute(WRITE);
-    first.close();
-    electLeader(third);
-
-    waitUntil(() -> client.getWatermarks().contains(new Watermark(0, "history", 1, 123)));
-
-    assertThat(third.dataRequests).isEmpty();
   }
 
   @Test
@@ -367,161 +330,88 @@ class RejoinClientTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 100_000})
-  void refreshesTheWatermarkDuringABacklogOfWrites(int valueBytes) throws InterruptedException {
-    Command<Boolean> write = Commands.set("key", new byte[valueBytes]);
+  @ValueSource(booleans = {false, true})
+  void watermarkCoversACallWhenItCompletesDuringABacklog(boolean isAtConnectionLimit) {
     client.execute(WRITE);
-    waitForFirstRefresh();
-    first.isSilent = true;
-    first.script.add(Reply.OK);
-    first.commitIndex = 9;
-
-    for (int count = 0; count < 100; count++) {
-      client.submit(write);
-    }
-
-    assertWatermarkBeforeSilenceTimeout(9);
-  }
-
-  @Test
-  void refreshesTheWatermarkDuringABacklogOfReads() throws InterruptedException {
-    client.execute(WRITE);
-    submitStalledCalls(READ);
-    first.isSilent = false;
-    first.commitIndex = 9;
-
-    client.execute(WRITE);
-
-    assertWatermarkBeforeSilenceTimeout(9);
-  }
-
-  @Test
-  void refreshesTheWatermarkDuringABacklogOfReadsAndWrites() throws InterruptedException {
-    client.execute(WRITE);
-    submitStalledCalls(READ);
-    first.script.add(Reply.integer(1));
-    first.commitIndex = 9;
-
-    IntStream.range(0, 100).forEach(index -> submitWrite(client, () -> {}));
-
-    assertWatermarkBeforeSilenceTimeout(9);
-  }
-
-  @Test
-  void refreshesTheWatermarkWhileOneReadIsStalled() throws InterruptedException {
-    client.execute(WRITE);
-    waitForFirstRefresh();
-    first.isSilent = true;
-    client.submit(READ);
-    waitUntil(() -> second.countCommands("DBSIZE") > 0);
-    first.isSilent = false;
-    first.commitIndex = 9;
-
-    client.execute(WRITE);
-
-    assertWatermarkBeforeSilenceTimeout(9);
-  }
-
-  @Test
-  void refreshesTheWatermarkBehindOneStalledCall() throws InterruptedException {
-    assertRefreshPassesStalledWrites(false);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/watermark-waits-behind-burst.md",
-      withExceptions = AssertionError.class)
-  void refreshesTheWatermarkDuringABacklogAtTheConnectionLimit() throws InterruptedException {
-    assertRefreshPassesStalledWrites(true);
-  }
-
-  private void assertRefreshPassesStalledWrites(boolean isAtConnectionLimit)
-      throws InterruptedException {
-    client.execute(WRITE);
-    waitForFirstRefresh();
     first.refusesConnections = isAtConnectionLimit;
     first.isSilent = true;
     first.script.add(Reply.integer(1));
-    int callCount = isAtConnectionLimit ? 100 : 2;
-
-    IntStream.range(0, callCount).forEach(index -> submitWrite(client, () -> {}));
-    waitUntil(() -> first.dataRequests.size() > callCount);
     first.commitIndex = 9;
 
-    Thread.sleep(SHORT_TIMEOUT.toMillis());
-    assertThat(client.getWatermarks().get(0).commitIndex()).isEqualTo(9);
+    CompletableFuture<List<Watermark>> watermarks =
+        client.submit(WRITE).thenApply(result -> client.getWatermarks());
+    IntStream.range(0, 100).forEach(index -> client.submit(index % 2 == 0 ? READ : WRITE));
+
+    assertThat(watermarks.join()).containsExactly(new Watermark(0, "history", 1, 9));
   }
 
   @Test
-  void keepsItsLeaderWhenTheConnectionOfARefreshIsRefused() throws InterruptedException {
-    client.execute(WRITE);
-    waitForFirstRefresh();
-    first.refusesConnections = true;
-    first.isSilent = true;
-    first.script.add(Reply.integer(1));
-    int acceptedCount = first.getAcceptedCount();
+  void usesOneConnectionAndNoWatermarkRequestWithoutABacklog() throws InterruptedException {
+    try (RejoinClient twoThreads = createBuilder().ioThreadCount(2).build()) {
+      for (int index = 0; index < 200; index++) {
+        twoThreads.execute(Commands.increment("key" + index, 1));
+        twoThreads.execute(Commands.getVersion("key" + index));
+      }
+      long requestCount = first.countCommands("RJ.WATERMARK");
+      Thread.sleep(SHORT_TIMEOUT.toMillis());
 
-    IntStream.range(0, 100).forEach(index -> submitWrite(client, () -> {}));
-
-    waitUntil(() -> first.getAcceptedCount() > acceptedCount);
-    Thread.sleep(SHORT_TIMEOUT.toMillis());
-    assertThat(first.standbySockets).isNotEmpty().noneMatch(Socket::isClosed);
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/read-at-connection-limit.md")
-  void keepsItsWriteConnectionWhenTheReadConnectionIsRefused() throws InterruptedException {
-    client.execute(WRITE);
-    waitForFirstRefresh();
-    first.refusesConnections = true;
-    int acceptedCount = first.getAcceptedCount();
-
-    CompletableFuture<Long> read = client.submit(READ);
-    waitUntil(() -> first.getAcceptedCount() > acceptedCount + GroupRouter.IMMEDIATE_RETRY_COUNT);
-
-    assertThat(client.execute(WRITE)).isOne();
-    first.refusesConnections = false;
-    assertThat(read.join()).isOne();
-  }
-
-  /** Waits for the refresh after an earlier call, and then leaves 100 calls without a reply. */
-  private void submitStalledCalls(Command<Long> command) throws InterruptedException {
-    waitForFirstRefresh();
-    first.isSilent = true;
-    for (int count = 0; count < 100; count++) {
-      client.submit(command);
+      assertThat(first.standbySockets).hasSize(1);
+      assertThat(first.countCommands("RJ.WATERMARK")).isEqualTo(requestCount);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callPassesABacklogOfTheOtherClass(boolean isRead) throws InterruptedException {
+    client.execute(WRITE);
+    first.isSilent = true;
+    IntStream.range(0, 100).forEach(index -> client.submit(isRead ? WRITE : READ));
     waitUntil(() -> first.dataRequests.size() > 100);
-  }
+    first.isSilent = false;
 
-  private void waitForFirstRefresh() throws InterruptedException {
-    // The handshake sends one, and the refresh after the first call ends with the second.
-    waitUntil(() -> first.countCommands("RJ.STANDBY") >= 2 && !client.getWatermarks().isEmpty());
-  }
-
-  private void assertWatermarkBeforeSilenceTimeout(long commitIndex) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + GroupConnections.SILENCE_TIMEOUT_NANOS * 4 / 5;
-    waitUntil(() ->
-        client.getWatermarks().get(0).commitIndex() == commitIndex
-            || System.nanoTime() - deadlineNanos > 0);
-    assertThat(client.getWatermarks().get(0).commitIndex()).isEqualTo(commitIndex);
+    assertThat(client.submit(isRead ? READ : WRITE))
+        .succeedsWithin(Duration.ofNanos(GroupConnections.SILENCE_TIMEOUT_NANOS / 2));
   }
 
   @Test
-  void refreshesABusyGroupAboutOncePerDelay() {
-    while (first.countCommands("RJ.WATERMARK") == 0) {
-      client.execute(WRITE);
-    }
+  void readsAndWritesShareTheEstablishedConnectionAtTheConnectionLimit() {
+    client.execute(WRITE);
+    first.refusesConnections = true;
+    int acceptedCount = first.getAcceptedCount();
     long startNanos = System.nanoTime();
-    while (first.countCommands("RJ.WATERMARK") < 4) {
-      client.execute(WRITE);
+
+    for (int round = 0; round < 50; round++) {
+      IntStream.range(0, 100)
+          .mapToObj(index -> client.submit(index < 50 ? WRITE : READ))
+          .toList()
+          .forEach(result -> assertThat(result.join()).isOne());
     }
 
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofMillis(450));
-    // The handshake and the first refresh have one each, and later ones are a second apart.
     long elapsedSeconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    assertThat(first.countCommands("RJ.STANDBY")).isLessThanOrEqualTo(3 + elapsedSeconds);
+    assertThat(first.standbySockets).hasSize(1).noneMatch(Socket::isClosed);
+    assertThat((long) first.getAcceptedCount() - acceptedCount)
+        .isBetween(1L, 6 * (1 + elapsedSeconds));
+  }
+
+  @Test
+  void spreadsAGroupWithABacklogOverAllThreads() {
+    try (RejoinClient twoThreads = createBuilder().ioThreadCount(2).build()) {
+      twoThreads.execute(WRITE);
+      Set<Thread> threads = ConcurrentHashMap.newKeySet();
+
+      while (threads.stream().filter(thread -> thread.getName().contains("client-io")).count()
+          < 2) {
+        IntStream.range(0, 500)
+            .mapToObj(index ->
+                twoThreads
+                    .submit(Commands.increment("key" + index, 1))
+                    .thenRun(() -> threads.add(Thread.currentThread())))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+
+      assertThat(first.standbySockets).hasSize(2);
+    }
   }
 
   @Test
@@ -735,9 +625,8 @@ class RejoinClientTest {
   }
 
   @Test
-  void presentsItsWatermarkToTheNextLeader() throws InterruptedException {
+  void presentsItsWatermarkToTheNextLeader() {
     client.execute(WRITE);
-    waitUntil(() -> !client.getWatermarks().isEmpty());
     electLeader(second);
 
     client.execute(WRITE);

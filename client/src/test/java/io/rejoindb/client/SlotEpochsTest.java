@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client has seen all slots at one group in epoch 5, and has no watermark of the other. */
@@ -33,9 +32,6 @@ class SlotEpochsTest {
     otherOwner.slotEpochs = "0-0:6,1-16383:4";
     client = createBuilder(seenOwner).build();
     client.execute(WRITE);
-    while (client.getWatermarks().isEmpty()) {
-      Thread.sleep(10);
-    }
     seenOwner.script.add(Reply.error("OTHERGROUP 7 0 16383 " + otherOwner.getAddress()));
     seenOwner.members = List.of(otherOwner);
   }
@@ -62,7 +58,6 @@ class SlotEpochsTest {
   }
 
   @ParameterizedTest
-  @NullSource
   @ValueSource(strings = {"0-16383:5", "0-16383:6"})
   void newOwnerIsCheckedOnce(String slotEpochs) {
     otherOwner.slotEpochs = slotEpochs;

@@ -141,6 +141,11 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   }
 
   @Override
+  public @Nullable Reply pollLeadingMessage(Exchange head) {
+    return head instanceof RecordExchange ? client.pollWatermarkMessage() : null;
+  }
+
+  @Override
   public void recordReply(Exchange exchange, Reply reply, long latencyNanos) {
     if (exchange instanceof RecordExchange request && request.isMeasured()) {
       recorder.recordRequest(

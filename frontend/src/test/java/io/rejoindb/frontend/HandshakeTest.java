@@ -236,6 +236,21 @@ class HandshakeTest extends FrontendTestBase {
     assertThat(server.replica.getConfirmationCount()).isZero();
   }
 
+  @Test
+  void pushesEachNewPositionBeforeTheReplyThatDependsOnIt() throws IOException {
+    startLeader();
+    client.call("SET b 0");
+    client.call("CLIENT CAPA watermark-push");
+    String history = FakeReplica.HISTORY.id() + "\\.-?\\d+";
+
+    assertThat(client.call("SET b 1")).matches("\\[watermark, 0, " + history + "\\.2, 0, 2, .*]");
+    assertThat(client.receiveReply()).isEqualTo(Reply.OK);
+    assertThat(client.call("GET b")).isEqualTo("1");
+    server.connect().call("SET b 2");
+    assertThat(client.call("GET b")).matches("\\[watermark, 0, " + history + "\\.3, 0, 3]");
+    assertThat(client.receiveReply()).isEqualTo(Reply.bulk("2"));
+  }
+
   private String getPassword(AccessRole role) {
     return server.config.getSecrets().readPassword(role);
   }

@@ -32,6 +32,12 @@ public final class ReplyDecoder {
   private final FrameReader reader = new FrameReader(MAX_VALUE_BYTES, bytes -> true);
   private final ArrayDeque<Aggregate> openAggregates = new ArrayDeque<>();
   private int payloadLength = NO_LENGTH;
+  private boolean isPush;
+
+  /** Returns whether the latest value is a push message, which is decoded as an array. */
+  public boolean isPush() {
+    return isPush;
+  }
 
   /**
    * Returns the next reply, or null after consuming all of {@code in} without completing one.
@@ -78,6 +84,7 @@ public final class ReplyDecoder {
       return null;
     }
     char type = reader.getLineType();
+    isPush = openAggregates.isEmpty() ? type == '>' : isPush;
     return switch (type) {
       case '+' -> Reply.simpleString(reader.getLineText());
       case '-' -> Reply.error(reader.getLineText());
@@ -88,7 +95,7 @@ public final class ReplyDecoder {
         payloadLength = parseLength();
         yield payloadLength == NO_LENGTH ? Reply.NULL : null;
       }
-      case '*', '~', '%' -> openAggregate(type, parseLength());
+      case '*', '~', '%', '>' -> openAggregate(type, parseLength());
       default -> throw new RespProtocolException("unknown reply type byte " + (int) type);
     };
   }

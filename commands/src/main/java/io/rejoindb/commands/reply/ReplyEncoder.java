@@ -1,5 +1,7 @@
 package io.rejoindb.commands.reply;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.rejoindb.resp.Reply;
@@ -54,6 +56,13 @@ public final class ReplyEncoder {
   public void startReply(Reply reply, RespVersion replyVersion) {
     version = replyVersion;
     nextReply = reply;
+  }
+
+  /** Encodes {@code message} before the reply that has just been started. */
+  public void prependMessage(Reply message) {
+    Reply reply = requireNonNull(nextReply, "no reply is started");
+    aggregates.push(new OpenAggregate(_ -> reply, 1));
+    nextReply = message;
   }
 
   /** Drops all references to the rest of the reply. */

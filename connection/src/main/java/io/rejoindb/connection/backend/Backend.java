@@ -75,6 +75,11 @@ public interface Backend {
     return reply;
   }
 
+  /** Returns a message to send directly before the finished reply of {@code head}, or null. */
+  default @Nullable Reply pollLeadingMessage(Exchange head) {
+    return null;
+  }
+
   /** Runs once for each reply, before it is encoded. */
   default void recordReply(Exchange exchange, Reply reply, long latencyNanos) {}
 

@@ -127,6 +127,10 @@ public final class ReplyWriter implements PendingReplies {
         nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
         recordReply(head, reply, nowNanos - head.getArrivalNanos(), loop);
         encoder.startReply(reply, head.getVersion());
+        Reply leadingMessage = backend.pollLeadingMessage(head);
+        if (leadingMessage != null) {
+          encoder.prependMessage(leadingMessage);
+        }
         pushVersion = head.getVersion();
         isReplyStarted = true;
       }

@@ -15,11 +15,22 @@ public record PushMessage(Reply.PreEncoded encoded) {
   /** Creates a message of {@code elements}, of which the first names its kind. */
   public static PushMessage of(Reply... elements) {
     Reply array = Reply.array(elements);
-    byte[] resp3 = RespEncoder.encodeToBytes(array, RespVersion.RESP3);
-    // A push differs from an array only in its type byte.
-    resp3[0] = PUSH_TYPE;
     return new PushMessage(
-        new Reply.PreEncoded(RespEncoder.encodeToBytes(array, RespVersion.RESP2), resp3));
+        new Reply.PreEncoded(
+            RespEncoder.encodeToBytes(array, RespVersion.RESP2), encodePush(array)));
+  }
+
+  /** Encodes {@code array} as a push in RESP2 too, for a client that has asked for that. */
+  public static Reply encodeInAllVersions(Reply array) {
+    byte[] push = encodePush(array);
+    return new Reply.PreEncoded(push, push);
+  }
+
+  private static byte[] encodePush(Reply array) {
+    byte[] bytes = RespEncoder.encodeToBytes(array, RespVersion.RESP3);
+    // A push differs from an array only in its type byte.
+    bytes[0] = PUSH_TYPE;
+    return bytes;
   }
 
   /** Returns the memory that a queue retains with this message. */

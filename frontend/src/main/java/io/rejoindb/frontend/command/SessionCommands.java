@@ -13,6 +13,7 @@ import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.frontend.state.ClientState;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.LocalReplica;
+import io.rejoindb.frontend.state.WatermarkPusher;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,23 +139,17 @@ final class SessionCommands {
   }
 
   private static Reply formatServedRanges(FrontendContext context) {
-    return Reply.bulk(
-        context.requests().listServedRanges().stream()
-            .map(range -> range.slots() + ":" + range.epoch())
-            .collect(Collectors.joining(",")));
+    return WatermarkPusher.formatRanges(context.requests().listServedRanges());
   }
 
-  /**
-   * Returns the history id and a mark, as text that is opaque to clients. The client keeps the mark
-   * that it has {@code seen}, unless this process leads or has led with that entry.
-   */
-  private static String formatHistory(
+  /** The client keeps the mark that it has {@code seen}, unless this process has led with it. */
+  private static Reply formatHistory(
       FrontendContext context, HistoryId historyId, @Nullable ClientWatermark seen) {
     Timeline timeline = context.requests().findLatestTimeline(historyId);
     EntryMark seenMark =
         seen != null && seen.historyId().equals(historyId) ? seen.mark() : EntryMark.NONE;
     EntryMark mark = timeline != null && timeline.contains(seenMark) ? timeline.last() : seenMark;
-    return historyId + (mark.isPresent() ? "." + mark.writerId() + "." + mark.number() : "");
+    return WatermarkPusher.formatHistory(historyId, mark);
   }
 
   private static Stream<Reply> streamPositionFields(
@@ -163,9 +157,7 @@ final class SessionCommands {
     return Stream.of(
         Reply.bulk(context.clusterId().toString()),
         Reply.integer(context.topology().getOwnGroup().value()),
-        watermark
-            .map(value -> Reply.bulk(formatHistory(context, value.historyId(), seen)))
-            .orElse(Reply.NULL),
+        watermark.map(value -> formatHistory(context, value.historyId(), seen)).orElse(Reply.NULL),
         Reply.integer(watermark.map(Watermark::epoch).orElse(0)),
         Reply.integer(watermark.map(value -> value.position().index().value()).orElse(0L)));
   }

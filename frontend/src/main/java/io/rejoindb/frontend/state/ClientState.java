@@ -18,6 +18,7 @@ import io.rejoindb.records.routing.SessionCheck;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica keeps for one connection. Confined to the connection's event loop. */
 public final class ClientState implements CommandContext, PipelineOrder.Client {
@@ -34,6 +35,7 @@ public final class ClientState implements CommandContext, PipelineOrder.Client {
   private final DefaultConnectionDetector defaultConnection;
 
   private ClientProfile profile = ClientProfile.GENERIC;
+  private @Nullable WatermarkPusher watermarkPusher;
   private boolean followsStandby;
   private boolean acceptsFeedProgress;
   private boolean hasForwardedRequest;
@@ -94,7 +96,20 @@ public final class ClientState implements CommandContext, PipelineOrder.Client {
     if (capabilities.contains("group-redirects")) {
       groupRedirects.enableGroupNames();
     }
+    if (capabilities.contains("multiplexed")) {
+      sequence.setMultiplexed();
+    }
+    if (capabilities.contains("watermark-push")) {
+      watermarkPusher = new WatermarkPusher(context);
+    }
     acceptsFeedProgress |= capabilities.contains("feed-progress");
+  }
+
+  /** Returns the watermark that must precede the next reply to a request, or null. */
+  public @Nullable Reply pollWatermarkMessage() {
+    return watermarkPusher != null && sessionCheck.hasPassed()
+        ? watermarkPusher.pollMessage()
+        : null;
   }
 
   @Override

@@ -182,8 +182,7 @@ final class ProposalWindow {
 
     @Override
     public void onCommitted(LogPosition position) {
-      context.committedTimeline().set(timeline);
-      context.committedOwnership().set(ownership);
+      context.committed().recordCommit(position.index(), timeline, ownership);
       proposal.reportResult(WriteResult.COMMITTED);
       context
           .writerLoop()

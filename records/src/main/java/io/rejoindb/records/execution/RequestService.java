@@ -18,7 +18,6 @@ import io.rejoindb.store.state.GroupState;
 import io.rejoindb.store.state.RowStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,16 +29,13 @@ import org.jspecify.annotations.Nullable;
  * its loops and workers, it is deterministic.
  */
 public final class RequestService {
-  private record SessionTimeline(
-      HistoryId historyId, AtomicReference<@Nullable Timeline> committed) {}
-
   private final ServingOptions options;
   private final ServingPort port;
   private final TaskLoop writerLoop;
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
   private volatile @Nullable ActiveSession activeSession;
-  private volatile @Nullable SessionTimeline latestTimeline;
+  private volatile @Nullable CommittedState endedState;
   private BooleanSupplier disputeCheck = () -> false;
   private Consumer<WriterHandle> writerListener = _ -> {};
 
@@ -98,8 +94,7 @@ public final class RequestService {
                 store,
                 applySignal,
                 new OwnershipCache(),
-                new AtomicReference<>(),
-                new AtomicReference<>(),
+                new CommittedState(session),
                 writerLoop,
                 workers,
                 onFailure),
@@ -113,10 +108,8 @@ public final class RequestService {
   public synchronized void stopServing() {
     ActiveSession ended = activeSession;
     if (ended != null) {
-      if (ended.context.committedTimeline().get() != null) {
-        latestTimeline =
-            new SessionTimeline(
-                ended.context.session().history().id(), ended.context.committedTimeline());
+      if (ended.context.committed().findTimeline() != null || endedState == null) {
+        endedState = ended.context.committed();
       }
       activeSession = null;
       ended.executor.stop();
@@ -141,7 +134,7 @@ public final class RequestService {
   /** Returns a timeline with every acknowledged write, or null unless this replica serves. */
   public @Nullable Timeline findTimeline() {
     ActiveSession current = activeSession;
-    return current == null ? null : current.context.committedTimeline().get();
+    return current == null ? null : current.context.committed().findTimeline();
   }
 
   /** Returns a timeline with every write that this process has acknowledged in that history. */
@@ -150,14 +143,20 @@ public final class RequestService {
     if (current != null) {
       return current;
     }
-    SessionTimeline ended = latestTimeline;
-    return ended != null && ended.historyId.equals(historyId) ? ended.committed.get() : null;
+    CommittedState ended = endedState;
+    return ended != null && ended.getHistory().id().equals(historyId) ? ended.findTimeline() : null;
+  }
+
+  /** Returns the state of the running session, or else of an earlier one, or null. */
+  public @Nullable CommittedState findLatestCommittedState() {
+    ActiveSession current = activeSession;
+    return current == null ? endedState : current.context.committed();
   }
 
   /** Returns the committed, confirmed and undisputed ranges, or none unless this replica serves. */
   public List<SlotAssignment> listServedRanges() {
     ActiveSession current = activeSession;
-    SlotOwnership ownership = current == null ? null : current.context.committedOwnership().get();
+    SlotOwnership ownership = current == null ? null : current.context.committed().findOwnership();
     if (current == null || ownership == null || ownership.needsConfirmation()) {
       return List.of();
     }

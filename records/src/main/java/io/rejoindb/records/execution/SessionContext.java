@@ -1,23 +1,14 @@
 package io.rejoindb.records.execution;
 
-import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.keyspace.OwnershipCache;
-import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.state.RowStore;
 import io.rejoindb.store.state.RowView;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/**
- * What the parts of one serving session get from their host. Any thread may use it.
- *
- * @param committedTimeline covers every acknowledged write; null until the writer has started
- * @param committedOwnership that of the last committed entry; null until the writer has started
- */
+/** What the parts of one serving session get from their host. Any thread may use it. */
 public record SessionContext(
     ServingSession session,
     ServingOptions options,
@@ -25,8 +16,7 @@ public record SessionContext(
     RowStore store,
     ApplySignal applySignal,
     OwnershipCache ownershipCache,
-    AtomicReference<@Nullable Timeline> committedTimeline,
-    AtomicReference<@Nullable SlotOwnership> committedOwnership,
+    CommittedState committed,
     TaskLoop writerLoop,
     Workers workers,
     Consumer<Throwable> failureHandler) {

@@ -112,7 +112,7 @@ public final class WriteExecutor {
       writerListener.accept(started);
       started.publishOwnership();
       handle = started;
-      context.committedOwnership().set(state.keyspace().getOwnership());
+      context.committed().setInitialOwnership(state.keyspace().getOwnership());
     }
     requestPass();
   }

@@ -21,7 +21,7 @@ record WriterState(
     keyspace.enterTerm(context.session().term());
     // Sessions on both sides of a rollback would have to start at the same nanosecond of uptime.
     keyspace.setWriterId(context.writerLoop().getNanos());
-    context.committedTimeline().set(keyspace.getTimeline());
+    context.committed().setInitialTimeline(keyspace.getTimeline());
     keyspace.getChunks().endStaging();
     rows.setStoredRows(null);
     return new WriterState(keyspace, overlay, meter, rows);

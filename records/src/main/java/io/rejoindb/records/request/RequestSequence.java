@@ -18,6 +18,7 @@ public final class RequestSequence {
   private final MemoryAccount replyAccount;
   private final long maxReplyBytes;
   private long lastNumber;
+  private boolean isMultiplexed;
   private volatile boolean hasIndependentWrites;
   private volatile Reply laterWriteError = EARLIER_WRITE_ERROR;
   private volatile long firstRefusedNumber = NONE;
@@ -45,6 +46,16 @@ public final class RequestSequence {
   public RequestSequence(MemoryAccount replyAccount, long maxReplyBytes) {
     this.replyAccount = replyAccount;
     this.maxReplyBytes = maxReplyBytes;
+  }
+
+  /** Returns whether unrelated clients share the connection, so that none may wait for a slot. */
+  public boolean isMultiplexed() {
+    return isMultiplexed;
+  }
+
+  public void setMultiplexed() {
+    isMultiplexed = true;
+    hasIndependentWrites = true;
   }
 
   public boolean hasIndependentWrites() {

@@ -32,6 +32,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   private static final long RESUBMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   public static final Reply SHUTDOWN_ERROR =
       Reply.error("NOTAPPLIED this replica is shutting down");
+  private static final Reply SLOT_MOVING_ERROR =
+      Reply.error("NOTAPPLIED the slot is moving between groups");
   private static final Reply SHUTDOWN_UNKNOWN_ERROR =
       Reply.error("UNKNOWNOUTCOME this replica shut down before the write committed");
 
@@ -294,6 +296,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
           }
           memoryTimer.cancel();
         }
+        case SlotRoute.Hold hold
+            when hold.equals(SlotRoute.AWAIT_MOVE) && sequence.isMultiplexed() ->
+            request.completeWithError(SLOT_MOVING_ERROR);
         case SlotRoute.Hold(Reply timeoutError) -> {
           if (!isHoldOver) {
             pollSlot();

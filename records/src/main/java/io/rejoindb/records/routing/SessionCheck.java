@@ -34,7 +34,7 @@ public final class SessionCheck {
     return givenWatermark;
   }
 
-  boolean hasPassed() {
+  public boolean hasPassed() {
     return unverifiedWatermark == null && error == null;
   }
 
@@ -49,7 +49,7 @@ public final class SessionCheck {
         && unverifiedWatermark.isReachedBy(
             session.history(),
             session.startIndex().max(context.store().getAppliedIndex()),
-            context.committedTimeline().get())) {
+            context.committed().findTimeline())) {
       unverifiedWatermark = null;
     }
   }
