@@ -3,6 +3,7 @@ package io.rejoindb.records.execution;
 import io.rejoindb.records.request.Request;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class WriteQueue {
   private static final int MIN_BACKLOG_COUNT = 16;
   private static final int MIN_BACKLOG_BYTES = 32 << 10;
+
+  /** A connection that sends more while its first request has waited this long has a backlog. */
+  private static final long MIN_BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Outlasts a refusal, which empties the queue of a connection however fast it sends. */
+  private static final long BACKLOG_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Learns the result of some requests, on any thread. */
   interface Listener {
@@ -51,6 +58,9 @@ final class WriteQueue {
 
   private final ArrayDeque<Batch> laterBatches = new ArrayDeque<>(0);
 
+  private boolean hasRecentBacklog;
+  private long lastBacklogNanos;
+
   private record Batch(List<Request> requests, long arrivalNanos) {}
 
   WriteQueue(@Nullable Listener listener) {
@@ -61,9 +71,9 @@ final class WriteQueue {
     return firstBatch.isEmpty();
   }
 
-  /** Returns whether the queue has only a few small requests. */
+  /** Returns whether the queue has only a few small requests, and has lately had no backlog. */
   boolean isLight() {
-    if (firstBatch.size() >= MIN_BACKLOG_COUNT || !laterBatches.isEmpty()) {
+    if (hasRecentBacklog || firstBatch.size() >= MIN_BACKLOG_COUNT || !laterBatches.isEmpty()) {
       return false;
     }
     long sizeBytes = 0;
@@ -89,8 +99,13 @@ final class WriteQueue {
     if (isEmpty()) {
       firstBatch.addAll(requests);
       waitStartNanos = arrivalNanos;
+      hasRecentBacklog &= arrivalNanos - lastBacklogNanos < BACKLOG_DURATION_NANOS;
     } else {
       laterBatches.add(new Batch(requests, arrivalNanos));
+      if (arrivalNanos - waitStartNanos >= MIN_BACKLOG_WAIT_NANOS) {
+        hasRecentBacklog = true;
+        lastBacklogNanos = arrivalNanos;
+      }
     }
   }
 
