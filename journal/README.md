@@ -71,6 +71,8 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [java-client](java-client.md): Routing, retries and cost of the Java client
 - [stock-clients](stock-clients.md): Stock clients in failures and handovers
 - [client-connections](client-connections.md): The server's side of client connections
+- [client-profiles](client-profiles.md): When a direct client may write again after a refusal
+- [connection-storms](connection-storms.md): TLS reconnections, dead clients, stops and overloads with thousands of connections
 - [peer-connections](peer-connections.md): Connections between processes that share names
 - [hedging](hedging.md): Hedging and read rounds on a slow network
 - [gossip](gossip.md): Gossip between groups

@@ -230,3 +230,16 @@ By the change's author; no second reader has judged these yet.
 | `TimelineTest` | The expected failure for a cursor without a mark became a test that a group of format 4 issues none | No leader issues such a cursor for its own entries. |
 | `ClockMutationTest`, `KeysNeverExpireEarly` | Two moved anchors. A missing clock sample is no longer a violation. | It now only delays the agreed time. |
 | `SlowStoreTest`, `VoterClocksTest`, `RecoveryConditionsTest`, `GossipTest`, `OnceTest`, `TokenTableTest`, `RecoveryOperationsTest` | Cases for peer protocols 1 and 2, or for serving in formats 1 to 4, are deleted | So is their code. |
+
+## Pipelines of direct clients
+
+These await a second reader. [client-profiles](client-profiles.md) gives the reasons.
+
+| Test | What changed |
+| --- | --- |
+| `PipelineOrderTest`, formerly `PipelineRefusalTest`: ioredis | The 16 tests of `ASK` to the own address are deleted with it. New ones assert that the rest of a pipeline is redirected, and that the connection stays. A later write of ioredis 6.2 is now executed, where its resend was before. |
+| The same: redis-py | A blocked call expects `ASK`, and success after a proof. The expected failure for one stall passes; one for four stalls is new. A long pipeline is closed after three blocked pieces instead of at the second. |
+| `TransactionTest.redisPyCallAfterARedirectedWatchIsNotAborted` | It needs no write ahead of `MULTI` any more |
+| `TopologyRepliesTest`, `StockClientsTest.lettuceLeavesALeaderThatDoesNotReturn` | A dead former leader is listed. Lettuce gets the manual's timeout, and may fail reads until it has found the successor; before, its first call succeeded with the default timeout. |
+| `StockClientsTest`: Lettuce's legacy `KEYS` | The expected failure demanded the group's keys. The test now demands an error instead of another group's keys. |
+| `ClientRoutingTest.lettuceOmitsNoGroupAfterALeaderIsKilled` | A command timeout of 10 s, which now ends each call |

@@ -34,3 +34,5 @@ The streams of the failed attempt kept their order, as did the batches in slot m
 
 **Test.** `PipelineOrderTest.selfRedirectionOfIoredisEndsUnderContinuousRequests`, and the six tests after it.
 `StockClientsTest.ioredisHasNoUnhandledRejectionIfItsConnectionBreaksAfterAsk`, which is expected to fail, shows the remaining rejection with the `ASK` of a follower.
+
+**Outcome.** A replica [no longer sends ioredis `ASK` to itself](../client-profiles.md), and `SelfRedirects`, `ResendBarrier` and their tests are gone. The rejection remains for the `ASK` of a replica read, which the application must turn on.

@@ -27,3 +27,5 @@ On a busy slot, that time was seconds, until [a later fix](ioredis-ask-chain-end
 **Test.** The tests of `PipelineOrderTest` with ioredis in their names. The reproductions had no wrong batch. Nor had `pipeline()` of up to 1,000 commands, `multi()` or concurrent calls,
 in moves and leader transfers, with and without TLS.
 `StockClientsTest.ioredisKeepsTheOrderOfUnawaitedCallsInASlotMove`, expected to fail, shows what remains.
+
+**Replaced.** The connection still stays, but [without `ASK`](../client-profiles.md): its errors end with their pipeline.

@@ -20,3 +20,6 @@ The fix also needs the library's name, which Lettuce sends unless it is turned o
 
 **Tests.** `ClientRoutingTest.lettuceOmitsNoGroupAfterALeaderIsKilled` and `LibraryRoutingTest.refusesCommandsWithoutAKeyOnTheDefaultConnectionOfLettuce`. In the reproduction, all 8 calls threw.
 `StockClientsTest.lettuceSendsALegacyKeysCommandForAKilledLeaderToItsGroup` and `lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup` are expected to fail.
+
+**Outcome.** The rejected option was taken once a gateway existed: `CLUSTER NODES` lists a dead former leader, as Valkey does, and `FormerLeaders` with its probes is gone. A waiting command now fails by its timeout.
+The first of those tests became `lettuceSendsALegacyKeysCommandForAKilledLeaderToNoOtherGroup`, and passes. Lettuce still reroutes when a member's address changes, so the check of its default connection stays, and so does the fault of `keysLegacy` in that case.

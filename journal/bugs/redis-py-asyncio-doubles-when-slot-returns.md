@@ -23,3 +23,6 @@ answered input of at most 1 KiB, or a single request. The next input then proves
 **Cost.** None was measured.
 
 **Tests.** The three cases with redis-py of `PipelineOrderTest`. The reproduction had no doubled write in 3,633 calls of one run. No test of the project runs the asyncio client.
+
+**Replaced.** `CallEndDetector` is gone: the library now [proves the start of a call](../client-profiles.md), and that test passes. A hole needs four stalls of 100 ms in a row, each behind a single request or at most 1 KiB.
+`PipelineOrderTest.pipelineOfRedisPyGetsNoHoleAfterFourStalls`, expected to fail, shows that. `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn` runs the asyncio client.

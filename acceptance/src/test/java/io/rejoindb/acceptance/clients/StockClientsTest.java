@@ -35,6 +35,8 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.data.redis.connection.lettuce.LettuceConnection;
 import org.springframework.data.redis.connection.lettuce.LettuceConnectionFactory;
@@ -231,6 +233,37 @@ class StockClientsTest {
   void ioredisHasNoUnhandledRejectionIfItsConnectionBreaksAfterAsk() throws Exception {
     assertThat(runNodeAroundChange(startStableCluster(), "disconnect-during-ask.js", () -> null))
         .isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void countersStayExactWhileTheirSlotAndLeadershipReturn(boolean isRedisPy) throws Exception {
+    LocalCluster cluster = startStableCluster();
+    GroupId group = LAYOUT.getGroups().getFirst();
+    String seed = cluster.getAddresses().getAddress(cluster.waitForLeader(group)).toString();
+    Callable<?> change =
+        () -> {
+          for (int round = 1; round <= 6; round++) {
+            moveSlots(cluster, "3300", round % 2);
+            Thread.sleep(500);
+          }
+          for (int round = 1; round <= 6; round++) {
+            Cli.assertSucceeds(
+                "move-leader",
+                "--config",
+                cluster.getConfig().getFile(),
+                LAYOUT.getMemberName(group, round % 2));
+            Thread.sleep(800);
+          }
+          return null;
+        };
+
+    String result =
+        isRedisPy
+            ? runPythonAroundChange("counters_during_change.py", Stream.of(seed), change)
+            : runNodeAroundChange(cluster, "counters-during-change.js", change);
+
+    assertThat(result).isEqualTo("OK");
   }
 
   private String runNodeScriptAroundMove(String scriptName) throws Exception {

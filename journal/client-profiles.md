@@ -1,0 +1,52 @@
+# When a direct client may write again after a refusal
+
+## Problem
+
+A connection [remembers every refused or redirected write](pipeline-holes.md), and closes before a later write would pass one. That close hurts two libraries, so each had its own machinery, with its own fault:
+
+- redis-py's asyncio client doubles writes after any close. `CallEndDetector` took a small answered burst for a whole call, so [one stall made a hole](bugs/redis-py-asyncio-doubles-when-slot-returns.md).
+- ioredis shuffles its commands after a close. `SelfRedirects`, `ResendBarrier` and `PendingResends` (460 lines, three timeouts) kept the connection with `ASK`, which [could end Node.js](bugs/ioredis-ask-chain-ends-process.md).
+
+## Measurement
+
+Two groups of three, on eight shared cores with a load average of 20 to 70. Ten client processes had eight callers each: redis-py 7.4 (blocking and asyncio; single commands, pipelines of four, transactions; retries on)
+and ioredis 6.2 (awaited calls, unawaited ones, pipelines, `multi()`). Each caller incremented its own counter and checked every reply.
+One slot moved away and back 12 times; then the leadership did. Each process made 5,000 to 42,000 calls in each phase. One run of each design; the figures are for moves and transfers.
+
+| Design | ioredis pipelines reordered | Unawaited calls reordered | asyncio pipelines doubled or reordered | Failed calls |
+| --- | --- | --- | --- | --- |
+| 4e782122 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| ioredis is closed like any client. redis-py gets `ASK`, and `LOADING` if no `ASKING` follows. | **8, 25** | **25, 28** | **8, 3** | 0, **6** |
+| **Chosen**, see below | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+
+The failed calls leave out one `RuntimeError` of the asyncio transactions at the start of each phase, which all three designs had. With three lost quorums, the chosen design had no wrong reply either.
+
+The second row rested on two wrong guesses. ioredis 6.2 was thought to resend a pipeline as a whole, but it resends each command by itself.
+`LOADING` makes redis-py discard one connection and leave the others alone, but only for single commands: an asyncio pipeline then closes all of them.
+
+## Decision
+
+`ClientProfile` names the library once, and gives `PipelineOrder` one of three rules.
+
+**ioredis: errors end with their pipeline.** The library resends whatever gets `ASK`, `MOVED` or a close, so every treatment of the later write ended in its execution, one round trip later.
+The old machinery kept the letter of the rule and changed no outcome. What protects its order is that the rest of a pipeline gets the same error as its start, and that stays.
+
+**redis-py: a call starts with a proof.** It sends `ASKING`, `WATCH` and `MULTI` only as the first command of a call, and has then read all replies. A blocked request gets `ASK` to the own address, to provoke that.
+The blocking client answers on the same connection. The asyncio client takes another one from its pool, and a client without cluster support sends none.
+So three small blocked calls in a row also end the stop, and three large ones close the connection.
+
+**Others: a new connection**, as before.
+
+## What remains, and why
+
+A redis-py pipeline that stalls for 100 ms behind each of four small pieces gets a hole. No rule avoids that and lets every such client go on.
+Take a client that never sends a proof on this connection. Its calls have the same bytes and times as one pipeline that stalls after each piece.
+The server must some time execute a write, redirect it, or close. The first two put a later write behind a refused one. The third makes the library repeat the executed part, and with asyncio other calls.
+
+An asyncio pool with over a dozen blocked connections and a single caller can use up the 16 redirections of a call, which then fails without effect. That follows from the library's source, and was not run.
+
+## Rejected without a run
+
+- **One `ASK` rule for both libraries, without counting resends.** ioredis resends a redirected pipeline command by command, so an `ASKING` can fall within it.
+- **`TRYAGAIN` to shift the asyncio client to another connection.** With one caller, the last blocked connection of a pool never gets an `ASKING`.
+- **Closing a connection while it is idle.** The asyncio client notices that only at its next call, with the same race.
