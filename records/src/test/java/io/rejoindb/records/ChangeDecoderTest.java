@@ -47,6 +47,27 @@ class ChangeDecoderTest {
     boolean hasLargeValues = seed % 2 == 0;
     CommandGenerator generator =
         hasLargeValues ? CommandGenerator.createForLargeValues(seed) : new CommandGenerator(seed);
+    assertThat(replayRequests(generator, seed))
+        .contains("flush", "delete", "expire", "string", "hash", "hash update", "hash rename")
+        .containsAll(
+            hasLargeValues ? List.of("string update", "string rename") : List.of("string"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "zset", "list"})
+  void replayOfCollectionsPassesThroughTheStateAfterEveryRequest(String type) throws IOException {
+    List<String> templates =
+        switch (type) {
+          case "set" -> CommandGenerator.SET_TEMPLATES;
+          case "zset" -> CommandGenerator.SORTED_SET_TEMPLATES;
+          default -> CommandGenerator.LIST_TEMPLATES;
+        };
+    assertThat(replayRequests(new CommandGenerator(1).selectTemplates(templates), 1))
+        .contains("delete", type, type + " update", type + " rename");
+  }
+
+  /** Returns the kinds of the changes. */
+  private Set<String> replayRequests(CommandGenerator generator, int seed) throws IOException {
     Random random = new Random(seed);
     MemoryGroup reference = new MemoryGroup(GroupFormat.LATEST);
     ArrayDeque<Map.Entry<Long, LogicalState>> expectedStates = new ArrayDeque<>();
@@ -79,10 +100,7 @@ class ChangeDecoderTest {
         assertThat(replayed).isEqualTo(LogicalState.readFrom(group.openSnapshot()));
       }
     }
-    assertThat(changeKinds)
-        .contains("flush", "delete", "expire", "string", "hash", "hash update", "hash rename")
-        .containsAll(
-            hasLargeValues ? List.of("string update", "string rename") : List.of("string"));
+    return changeKinds;
   }
 
   /** Long transactions run in forks, and the values of several connections are staged in turn. */

@@ -86,6 +86,113 @@ final class CommandGenerator {
           .lines()
           .toList();
 
+  static final List<String> SET_TEMPLATES =
+      """
+      SADD key member member? member?
+      SADD key members
+      SREM key member member?
+      SREM key members
+      SCARD key
+      SMEMBERS key
+      SISMEMBER key member
+      SMISMEMBER key member member?
+      SMOVE key key member
+      SPOP key everything
+      SRANDMEMBER key everything
+      SSCAN key 0 COUNT 10000 scan?
+      SINTER key key? key?
+      SUNION key key? key?
+      SDIFF key key? key?
+      SINTERSTORE key key key?
+      SUNIONSTORE key key key?
+      SDIFFSTORE key key key?
+      SINTERCARD keys cardinality?
+      """
+          .lines()
+          .toList();
+
+  /** No offset is negative: Valkey 9.1 then replies nothing only for a small sorted set. */
+  static final List<String> SORTED_SET_TEMPLATES =
+      """
+      ZADD key zadd? zadd? score member
+      ZADD key zadd? score member score member
+      ZADD key scored
+      ZADD {t}lex 0 member 0 member 0 member
+      ZINCRBY key score member
+      ZREM key member member?
+      ZREM key members
+      ZCARD key
+      ZSCORE key member
+      ZMSCORE key member member?
+      ZRANK key member WITHSCORE?
+      ZREVRANK key member WITHSCORE?
+      ZCOUNT key bound bound
+      ZLEXCOUNT {t}lex lex lex
+      ZRANGE key index index REV? zrange?
+      ZRANGE key bound bound BYSCORE REV? zrange? zrange?
+      ZRANGE {t}lex lex lex BYLEX REV? zrange?
+      ZREVRANGE key index index zrange?
+      ZRANGEBYSCORE key bound bound zrange? zrange?
+      ZREVRANGEBYSCORE key bound bound zrange? zrange?
+      ZRANGEBYLEX {t}lex lex lex zrange?
+      ZREVRANGEBYLEX {t}lex lex lex zrange?
+      ZRANGESTORE key key index index REV?
+      ZRANGESTORE key key bound bound BYSCORE REV? zrange?
+      ZREMRANGEBYRANK key index index
+      ZREMRANGEBYSCORE key bound bound
+      ZREMRANGEBYLEX {t}lex lex lex
+      ZPOPMIN key count?
+      ZPOPMAX key count?
+      ZMPOP keys extreme popcount?
+      ZRANDMEMBER key everything
+      ZSCAN key 0 COUNT 10000 scan? NOSCORES
+      ZINTER keys algebra? algebra?
+      ZUNION keys algebra? algebra?
+      ZDIFF keys algebra?
+      ZINTERSTORE key keys algebra? algebra?
+      ZUNIONSTORE key keys algebra? algebra?
+      ZDIFFSTORE key keys
+      ZINTERCARD keys cardinality?
+      """
+          .lines()
+          .toList();
+
+  /** {@code LSET} gets no huge index, of which Valkey 9.1 uses only the low 32 bits. */
+  static final List<String> LIST_TEMPLATES =
+      """
+      LPUSH key item item?
+      RPUSH key item item?
+      LPUSH key members
+      RPUSH key members
+      LPUSHX key item
+      RPUSHX key item item?
+      LPOP key count?
+      RPOP key count?
+      LMPOP keys side popcount?
+      LMOVE key key side side
+      RPOPLPUSH key key
+      LLEN key
+      LINDEX key index
+      LRANGE key index index
+      LRANGE key 0 -1
+      LSET key offset item
+      LTRIM key index index
+      LINSERT key pivot item item
+      LREM key index item
+      LPOS key item lpos? lpos? lpos?
+      """
+          .lines()
+          .toList();
+
+  /** Commands on keys of any type, which join those of a collection type. */
+  private static final List<String> KEY_TEMPLATES =
+      List.of(
+          "TYPE key",
+          "RENAME key key",
+          "COPY key key REPLACE",
+          "PEXPIREAT key unixms",
+          "PEXPIRETIME key");
+
   static final String KEYS = "{t}a|{t}b|{t}c|{t}ab|{t}\u00ff|{t}[x]";
 
   private static final String NUMBERS =
@@ -96,6 +203,32 @@ final class CommandGenerator {
       Map.ofEntries(
           Map.entry("key", KEYS),
           Map.entry("pair", "key value"),
+          Map.entry("keys", "1 key|2 key key|2 key key|2 key key|3 key key key|0 key|9 key|x key"),
+          Map.entry("member", "a|b|ab|a\u0000||\u00ff|m1|m7|m77|m150|long"),
+          Map.entry("item", "member|member|member|value"),
+          Map.entry("everything", "10000|10000|0|x"),
+          Map.entry("count", "1|2|5|40|0|-1|x"),
+          Map.entry(
+              "index",
+              "0|0|1|3|70|200|-1|-1|-2|-50|-300|9223372036854775807|-9223372036854775808|x"),
+          Map.entry(
+              "score",
+              "0|1|1|-1|2.5|0.1|0.2|77|1e17|1e23|1.5e-9|123456789.123456789|inf|-inf|+Inf|nan|x"),
+          Map.entry("bound", "score|score|-inf|+inf|(1|(0|(2.5|(77|(-inf|(inf|(x"),
+          Map.entry("lex", "-|+|[a|(a|[ab|(b|[|(|[m7|(m7|a|"),
+          Map.entry("zadd", "NX|XX|GT|LT|CH|ch|INCR|INCR"),
+          Map.entry(
+              "zrange",
+              "WITHSCORES|WITHSCORES|LIMIT 0 count|LIMIT 2 count|LIMIT 40 5|LIMIT x 1|LIMIT 3 -1|LIMIT 1|REV|X"),
+          Map.entry(
+              "algebra",
+              "WITHSCORES|WITHSCORES|WEIGHTS 2 0.5|WEIGHTS 3|WEIGHTS x 1|AGGREGATE extreme|AGGREGATE SUM"),
+          Map.entry("cardinality", "LIMIT count|LIMIT|X"),
+          Map.entry("extreme", "MIN|MAX|max|X"),
+          Map.entry("side", "LEFT|RIGHT|LEFT|right|X"),
+          Map.entry("popcount", "COUNT count|COUNT count|COUNT|COUNT 1 X"),
+          Map.entry("pivot", "BEFORE|AFTER|after|X"),
+          Map.entry("lpos", "RANK index|RANK 2|RANK -2|COUNT count|MAXLEN count|X"),
           Map.entry("field", "f|g|h||f1|f77"),
           Map.entry("number", NUMBERS),
           Map.entry("value", "number|number|hello|yellow|\u0000\r\n\u00ff|long"),
@@ -140,6 +273,21 @@ final class CommandGenerator {
     return generator;
   }
 
+  /** Restricts this generator to {@code collectionTemplates}, and a few commands on any key. */
+  CommandGenerator selectTemplates(List<String> collectionTemplates) {
+    templates.clear();
+    templates.addAll(collectionTemplates);
+    templates.addAll(KEY_TEMPLATES);
+    return this;
+  }
+
+  /** Returns the templates of all types. */
+  static List<String> listAllTemplates() {
+    return Stream.of(TEMPLATES, SET_TEMPLATES, SORTED_SET_TEMPLATES, LIST_TEMPLATES)
+        .flatMap(List::stream)
+        .toList();
+  }
+
   String drawCommand() {
     if (random.nextInt(500) == 0) {
       return random.nextBoolean() ? "FLUSHALL" : "FLUSHDB ASYNC";
@@ -172,6 +320,13 @@ final class CommandGenerator {
       } else if (word.equals("many")) {
         IntStream.range(0, random.nextInt(100, 300))
             .forEach(index -> words.addAll(List.of("f" + index, "v" + index)));
+      } else if (word.equals("members") || word.equals("scored")) {
+        for (int member : random.ints(random.nextInt(1, 400), 0, 1000).toArray()) {
+          if (word.equals("scored")) {
+            words.add(Double.toString(random.nextInt(-20, 200) / 2.0));
+          }
+          words.add("m" + member);
+        }
       } else {
         words.add(word.equals("long") ? "ab".repeat(random.nextInt(300)) : word);
       }

@@ -10,7 +10,9 @@ import io.rejoindb.store.ScanOrder;
 import io.rejoindb.store.SnapshotPin;
 import io.rejoindb.store.state.RowStore;
 import io.rejoindb.store.state.RowView;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ final class CopyCountingStore implements RowStore {
 
   /** Includes the values that a lookup loads into native memory only to tell their length. */
   long loadedBytes;
+
+  /** The first byte of each range that a snapshot has scanned. */
+  final Set<Byte> scannedFamilies = new HashSet<>();
 
   /** Runs when a snapshot has been opened, and so keeps the store open. */
   Runnable onSnapshotOpened = () -> {};
@@ -92,6 +97,7 @@ final class CopyCountingStore implements RowStore {
 
     @Override
     public RowCursor openCursor(RowRange range, ScanOrder order) {
+      scannedFamilies.add(range.start().bytes()[0]);
       return new ForwardingCursor(snapshot.openCursor(range, order)) {
         @Override
         public byte[] getValue() {

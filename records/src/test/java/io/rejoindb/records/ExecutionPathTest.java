@@ -37,6 +37,32 @@ class ExecutionPathTest {
       long seed, double missRate, long maxLoopWorkBytes, boolean hasLargeValues) {
     CommandGenerator generator =
         hasLargeValues ? CommandGenerator.createForLargeValues(seed) : new CommandGenerator(seed);
+    compareWithLoop(generator, seed, missRate, maxLoopWorkBytes, hasLargeValues);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1048576, false",
+    "2, 0, 0, false",
+    "3, 0.3, 3000, false",
+    "4, 0.3, 300000, true"
+  })
+  void repliesOfCollectionsEqualThoseOfTheLoop(
+      long seed, double missRate, long maxLoopWorkBytes, boolean hasLargeValues) {
+    CommandGenerator generator =
+        hasLargeValues
+            ? CommandGenerator.createForLargeValues(seed)
+                .selectTemplates(CommandGenerator.LIST_TEMPLATES)
+            : new CommandGenerator(seed).selectTemplates(CommandGenerator.listAllTemplates());
+    compareWithLoop(generator, seed, missRate, maxLoopWorkBytes, hasLargeValues);
+  }
+
+  private static void compareWithLoop(
+      CommandGenerator generator,
+      long seed,
+      double missRate,
+      long maxLoopWorkBytes,
+      boolean hasLargeValues) {
     List<String> commands =
         Stream.generate(generator::drawCommand)
             .filter(ExecutionPathTest::isComparable)
@@ -139,6 +165,6 @@ class ExecutionPathTest {
 
   private static boolean isComparable(String command) {
     byte[][] words = TestConnection.splitWords(command);
-    return !command.startsWith("HRANDFIELD") && CommandSpecs.find(words[0]).validate(words) == null;
+    return !command.startsWith("RAND", 1) && CommandSpecs.find(words[0]).validate(words) == null;
   }
 }

@@ -67,6 +67,34 @@ class FeedCopyTest {
 
     group.executeRequest(List.of(commands.split(";", -1)));
     group.commitEntry();
+    assertCopyEndsWithTheStore();
+  }
+
+  /** The copy has the first two of four elements. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LPOP {t}l",
+        "LPOP {t}l 3",
+        "LPUSH {t}l x",
+        "LSET {t}l 3 x",
+        "LMOVE {t}l {t}l RIGHT LEFT",
+        "RENAME {t}l {t}a"
+      })
+  void mirrorOfAListEqualsTheStoreAfterTheCopy(String command) {
+    Collections.nCopies(4, "RPUSH {t}l " + PAGE_VALUE).forEach(group::call);
+    startAtLogEnd();
+    readBatch(0);
+    while (!mirror.getRecords().containsKey("{t}l")
+        || mirror.getRecords().get("{t}l").fields().size() < 2) {
+      readBatch(null);
+    }
+    assertThat(mirror.getRecords().get("{t}l").fields()).containsOnlyKeys("a0", "b10");
+    group.call(command);
+    assertCopyEndsWithTheStore();
+  }
+
+  private void assertCopyEndsWithTheStore() {
     for (int count = 0; readBatch(null) != ChangeBatch.State.CURRENT; count++) {
       assertThat(count).isLessThan(20);
     }

@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.Unpooled;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.execution.RecordPipeline;
@@ -12,6 +13,9 @@ import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Doubles;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.ReplyDecoder;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +120,12 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
         command, words, keyIndex == 0 ? Request.NO_SLOT : HashSlots.computeSlot(words[keyIndex]));
   }
 
+  /** Returns {@code reply} as a client decodes it. */
+  static Reply convertToResp3(Reply reply) {
+    return new ReplyDecoder()
+        .decode(Unpooled.wrappedBuffer(RespEncoder.encodeToBytes(reply, RespVersion.RESP3)));
+  }
+
   static Reply getReply(CompletableFuture<Reply> reply) {
     return reply.orTimeout(60, TimeUnit.SECONDS).join();
   }
@@ -139,6 +149,8 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
       case Reply.Array array -> formatElements(array.elements(), "[", "]");
       case Reply.Map map -> formatElements(map.keysAndValues(), "{", "}");
       case Reply.EncodedMap map -> format(TokenResult.of(0, 0, map).decodeReply());
+      case Reply.Set set -> formatElements(set.elements(), "(", ")");
+      case Reply.Pairs pairs -> format(pairs.toArray(RespVersion.RESP3));
       default -> reply.toString();
     };
   }

@@ -20,14 +20,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sends the same random commands to the record service and to Valkey, and compares the replies. */
 class ValkeyDifferentialTest extends ServingFixture {
   private static final int COMMAND_COUNT = 5_000;
-  private static final Set<String> UNORDERED = Set.of("HKEYS", "HVALS", "KEYS", "HRANDFIELD");
+  private static final Set<String> UNORDERED =
+      Set.of("HKEYS", "HVALS", "KEYS", "HRANDFIELD", "SRANDMEMBER", "ZRANDMEMBER");
   private static final Map<String, Long> TIME_TOLERANCES =
       Map.of("TTL", 60L, "EXPIRETIME", 60L, "PTTL", 60_000L, "PEXPIRETIME", 60_000L);
 
@@ -46,11 +49,45 @@ class ValkeyDifferentialTest extends ServingFixture {
   @MethodSource("getSeeds")
   void repliesWithLargeValuesEqualThoseOfValkeyAndNoChunkIsLeft(long seed) throws IOException {
     compareReplies(CommandGenerator.createForLargeValues(seed), COMMAND_COUNT / 4);
+    assertDeletionLeavesNoRow();
+  }
+
+  static Stream<Arguments> getCollectionRuns() {
+    return getSeeds()
+        .boxed()
+        .flatMap(seed ->
+            Stream.of(
+                Arguments.of(seed, "sets", CommandGenerator.SET_TEMPLATES),
+                Arguments.of(seed, "sorted sets", CommandGenerator.SORTED_SET_TEMPLATES),
+                Arguments.of(seed, "lists", CommandGenerator.LIST_TEMPLATES),
+                Arguments.of(seed, "all types", CommandGenerator.listAllTemplates())));
+  }
+
+  @ParameterizedTest(name = "{1}, seed {0}")
+  @MethodSource("getCollectionRuns")
+  void repliesOfCollectionsEqualThoseOfValkeyAndNoRowIsLeft(
+      long seed, String description, List<String> templates) throws IOException {
+    compareReplies(new CommandGenerator(seed).selectTemplates(templates), COMMAND_COUNT);
+    assertDeletionLeavesNoRow();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void repliesOfListsWithLargeValuesEqualThoseOfValkey(long seed) throws IOException {
+    compareReplies(
+        CommandGenerator.createForLargeValues(seed)
+            .selectTemplates(CommandGenerator.LIST_TEMPLATES),
+        COMMAND_COUNT / 4);
+    assertDeletionLeavesNoRow();
+  }
+
+  private void assertDeletionLeavesNoRow() {
     leader.setApplyHeld(false);
-    client.call("DEL " + CommandGenerator.KEYS.replace('|', ' '));
+    client.call("DEL {t}lex " + CommandGenerator.KEYS.replace('|', ' '));
     assertThat(client.call("DBSIZE")).isEqualTo("0");
-    assertThat(leader.countRows(RowFamily.CHUNK)).isZero();
-    assertThat(leader.countRows(RowFamily.CHUNKED_FIELD)).isZero();
+    assertThat(
+            List.of(RowFamily.CHUNK, RowFamily.CHUNKED_FIELD, RowFamily.FIELD, RowFamily.RANK_NODE))
+        .allSatisfy(family -> assertThat(leader.countRows(family)).isZero());
   }
 
   private void compareReplies(CommandGenerator generator, int commandCount) throws IOException {
@@ -75,7 +112,7 @@ class ValkeyDifferentialTest extends ServingFixture {
           valkey.execute(splitWords("EXISTS " + CommandGenerator.KEYS.replace('|', ' ')));
         }
         Reply expected = valkey.execute(splitWords(command));
-        Reply actual = executeWithTemporaryHold(command);
+        Reply actual = TestConnection.convertToResp3(executeWithTemporaryHold(command));
         if (!areEquivalent(name, expected, actual)) {
           differences.putIfAbsent(
               name,
@@ -104,7 +141,7 @@ class ValkeyDifferentialTest extends ServingFixture {
   @Test
   void generatorCoversEveryStandardCommand() {
     List<String> covered =
-        CommandGenerator.TEMPLATES.stream()
+        CommandGenerator.listAllTemplates().stream()
             .map(template -> template.split(" ", 2)[0].toLowerCase(Locale.ROOT))
             .toList();
     assertThat(CommandSpecs.getAll())
@@ -130,6 +167,9 @@ class ValkeyDifferentialTest extends ServingFixture {
           .mapToObj(index -> format(Reply.array(elements.subList(2 * index, 2 * index + 2))))
           .sorted()
           .toList();
+    }
+    if (reply instanceof Reply.Set(List<Reply> members)) {
+      return members.stream().map(TestConnection::format).sorted().toList();
     }
     if (reply instanceof Reply.Array(List<Reply> page) && name.endsWith("SCAN")) {
       return List.of(page.get(0), normalize("KEYS", page.get(1)));

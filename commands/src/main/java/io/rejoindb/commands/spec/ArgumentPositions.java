@@ -49,7 +49,9 @@ public record ArgumentPositions(int first, int last, int step, int countIndex) {
     if (countIndex > 0) {
       Long count = Numbers.parseLong(words[countIndex]);
       int maxCount = (words.length - countIndex - 1) / step;
-      return countIndex + 1 + step * (Math.clamp(count == null ? 1 : count, 1, maxCount) - 1);
+      return countIndex
+          + 1
+          + step * (count == null || count < 1 || count > maxCount ? 0 : count.intValue() - 1);
     }
     if (first == 0) {
       return -1;

@@ -47,6 +47,9 @@ public final class CommandSpecs {
     Stream.of(
             StringSpecs.createSpecs(),
             HashSpecs.createSpecs(),
+            SetSpecs.createSpecs(),
+            SortedSetSpecs.createSpecs(),
+            ListSpecs.createSpecs(),
             KeySpecs.createSpecs(),
             RecordSpecs.createSpecs(),
             RouterSpecs.createSpecs(),

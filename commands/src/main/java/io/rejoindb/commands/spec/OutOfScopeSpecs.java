@@ -11,27 +11,9 @@ final class OutOfScopeSpecs {
     List<CommandSpec> specs = new ArrayList<>();
     addGroup(
         specs,
-        "lists",
-        """
-        blmove blmpop blpop brpop brpoplpush lindex linsert llen lmove lmpop lpop lpos lpush lpushx
-        lrange lrem lset ltrim rpop rpoplpush rpush rpushx sort sort_ro\
-        """);
-    addGroup(
-        specs,
-        "sets",
-        """
-        sadd scard sdiff sdiffstore sinter sintercard sinterstore sismember smembers smismember
-        smove spop srandmember srem sscan sunion sunionstore\
-        """);
-    addGroup(
-        specs,
-        "sorted sets",
-        """
-        bzmpop bzpopmax bzpopmin zadd zcard zcount zdiff zdiffstore zincrby zinter zintercard
-        zinterstore zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex
-        zrangebyscore zrangestore zrank zrem zremrangebylex zremrangebyrank zremrangebyscore
-        zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore zunion zunionstore\
-        """);
+        "blocking commands",
+        "blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin");
+    addGroup(specs, "sorting commands", "sort sort_ro");
     addGroup(
         specs,
         "streams",

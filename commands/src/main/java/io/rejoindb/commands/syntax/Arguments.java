@@ -48,6 +48,17 @@ public record Arguments(String commandName, byte[][] words) {
     return Numbers.requireLong(getBytes(index));
   }
 
+  /**
+   * Returns an integer of at least {@code minValue}, and throws {@code error} for any other word.
+   */
+  public long getLong(int index, long minValue, String error) {
+    long value = Numbers.requireLong(getBytes(index), error);
+    if (value < minValue) {
+      throw new CommandException(error);
+    }
+    return value;
+  }
+
   /** Throws an arity error unless the words from {@code startIndex} on are pairs. */
   public void checkPairs(int startIndex) {
     if ((words.length - startIndex) % 2 != 0) {

@@ -27,7 +27,8 @@ public final class ServerReplies {
 
   /** Parameters that only choose among Valkey's encodings, and so change no reply. */
   private static final Pattern ENCODING_PARAMETER =
-      Pattern.compile("(hash|list|set|zset)-max-(listpack|ziplist|intset)-(entries|value|size)");
+      Pattern.compile(
+          "(hash|list|set|zset)-max-(listpack|ziplist|intset)-(entries|value|size)|list-compress-depth");
 
   private ServerReplies() {}
 

@@ -28,8 +28,7 @@ final class DependentRows {
     }
   }
 
-  private static void deleteElements(
-      KeyspaceWriter keyspace, CollectionHeader header, ElementKeys keys) {
+  static void deleteElements(KeyspaceWriter keyspace, CollectionHeader header, ElementKeys keys) {
     if (header.chunkCount() > 0) {
       RowRange references = keys.getRange(RowFamily.CHUNKED_FIELD);
       mapRows(

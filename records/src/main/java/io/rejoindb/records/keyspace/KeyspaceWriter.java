@@ -10,6 +10,8 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.row.CollectionHeader;
+import io.rejoindb.records.row.ElementKeys;
 import io.rejoindb.records.row.Encoding;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.RowKeys;
@@ -340,6 +342,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
         source.getEncoding(),
         source.getExpiryTime(),
         source.copyBody());
+  }
+
+  /** Deletes the rows of a collection whose record is about to be replaced. */
+  public void deleteElementRows(CollectionHeader header, ElementKeys keys) {
+    DependentRows.deleteElements(this, header, keys);
   }
 
   /** Deletes the rows of the value of {@code record}, if any, which is about to be replaced. */

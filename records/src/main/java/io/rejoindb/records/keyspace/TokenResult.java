@@ -108,6 +108,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
       case Reply.Array(List<Reply> elements) -> countElements(elements);
       case Reply.Map(List<Reply> elements) -> countElements(elements);
       case Reply.Pairs(List<Reply> elements) -> countElements(elements);
+      case Reply.Set(List<Reply> elements) -> countElements(elements);
       case Reply.EncodedMap map -> 2L * map.pairCount();
       default -> 0;
     };

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws single commands on a few keys. Each seed leaves some commands out, and repeats others. */
 final class CommandGenerator {
@@ -17,6 +18,7 @@ final class CommandGenerator {
   static final List<String> KEY_NAMES = List.of("h0", "h1", "n0", "s0", "s1");
 
   private static final int MAX_CHUNKED_VALUE_COUNT = 25;
+  private static final double COLLECTION_SHARE = 0.7;
 
   /**
    * The model cannot know when a time to live ends, so those that end within a run are absolute.
@@ -54,6 +56,7 @@ final class CommandGenerator {
 
   private final SeededRandom random;
   private final EventLoop loop;
+  private final @Nullable CollectionCommands collections;
   private final int maxValueBytes;
   private final List<List<String>> readTemplates;
   private final List<List<String>> writeTemplates;
@@ -61,20 +64,25 @@ final class CommandGenerator {
   private int remainingChunkedValueCount = MAX_CHUNKED_VALUE_COUNT;
   private long lastUniqueNumber;
 
-  CommandGenerator(SeededRandom random, EventLoop loop, WorkloadPlan.ValueSize valueSize) {
+  CommandGenerator(SeededRandom random, EventLoop loop, WorkloadPlan plan) {
+    collections = plan.hasCollections() ? new CollectionCommands(random) : null;
     this.random = random;
     this.loop = loop;
-    maxValueBytes = valueSize.getMaxBytes();
+    maxValueBytes = plan.valueSize().getMaxBytes();
     readTemplates = drawMix(random, READ_TEMPLATES);
     writeTemplates = drawMix(random, WRITE_TEMPLATES);
   }
 
   List<String> drawRead(String partition) {
-    return expandTemplate(random.drawElement(readTemplates), partition);
+    return collections != null && random.drawChance(COLLECTION_SHARE)
+        ? collections.drawCommand(partition, false)
+        : expandTemplate(random.drawElement(readTemplates), partition);
   }
 
   List<String> drawWrite(String partition) {
-    return expandTemplate(random.drawElement(writeTemplates), partition);
+    return collections != null && random.drawChance(COLLECTION_SHARE)
+        ? collections.drawCommand(partition, true)
+        : expandTemplate(random.drawElement(writeTemplates), partition);
   }
 
   List<String> drawCondition(String partition) {
@@ -82,7 +90,9 @@ final class CommandGenerator {
   }
 
   String drawKey(String partition) {
-    return partition + random.drawElement(KEY_NAMES);
+    return partition
+        + random.drawElement(
+            collections != null && random.nextBoolean() ? CollectionCommands.KEY_NAMES : KEY_NAMES);
   }
 
   /** Lets later conditions name a version that a client has read. */

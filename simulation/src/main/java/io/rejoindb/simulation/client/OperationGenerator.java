@@ -35,7 +35,7 @@ final class OperationGenerator {
   OperationGenerator(SeededRandom random, EventLoop loop, WorkloadPlan plan) {
     this.random = random;
     this.plan = plan;
-    commands = new CommandGenerator(random, loop, plan.valueSize());
+    commands = new CommandGenerator(random, loop, plan);
     readProbability = random.nextDouble(0.2, 0.7);
     onceProbability = random.drawElement(List.of(0.05, 0.2, 0.6));
     transactionProbability = random.drawElement(List.of(0.02, 0.1, 0.3));

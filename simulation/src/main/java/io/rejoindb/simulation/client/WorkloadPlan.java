@@ -30,7 +30,8 @@ public record WorkloadPlan(
     ValueSize valueSize,
     GroupFormat initialFormat,
     ServingSettings serving,
-    boolean retriesTokens) {
+    boolean retriesTokens,
+    boolean hasCollections) {
 
   /** The largest values of a seed. Most of its values are still short. */
   public enum ValueSize {
@@ -70,7 +71,8 @@ public record WorkloadPlan(
                 random.nextInt(GroupFormat.EARLIEST_WRITTEN.number(), GroupFormat.LATEST.number()))
             : GroupFormat.LATEST,
         drawServingSettings(random, valueSize),
-        true);
+        true,
+        false);
   }
 
   /**
@@ -87,7 +89,23 @@ public record WorkloadPlan(
         valueSize,
         GroupFormat.LATEST,
         serving,
-        false);
+        false,
+        hasCollections);
+  }
+
+  /** Returns a plan in which most commands are on lists, sets and sorted sets. */
+  public WorkloadPlan withCollections() {
+    return new WorkloadPlan(
+        burstInterval,
+        clientCount,
+        maxPipelineLength,
+        maxOperationCount,
+        partitionCount,
+        valueSize,
+        GroupFormat.LATEST,
+        serving,
+        retriesTokens,
+        true);
   }
 
   private static ServingSettings drawServingSettings(SeededRandom random, ValueSize valueSize) {

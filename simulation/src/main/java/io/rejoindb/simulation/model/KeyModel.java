@@ -77,7 +77,7 @@ final class KeyModel {
 
   private static ReplyPattern putCopy(
       ModelExecution model, String key, ModelRecord source, @Nullable Variable expiryTime) {
-    model.putRecord(key, source.string(), source.fields(), expiryTime);
+    model.putRecord(key, source.string(), source.fields(), source.collection(), expiryTime);
     return ReplyPattern.ofInteger(1);
   }
 }

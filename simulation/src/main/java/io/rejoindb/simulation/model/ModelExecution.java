@@ -46,6 +46,9 @@ public final class ModelExecution {
       if (KeyModel.NAMES.contains(name)) {
         return KeyModel.executeCommand(this, name, words);
       }
+      if (CollectionModel.NAMES.contains(name)) {
+        return CollectionModel.executeCommand(this, name, words);
+      }
       return name.startsWith("H")
           ? HashModel.executeCommand(this, name, words)
           : StringModel.executeCommand(this, name, words);
@@ -67,10 +70,10 @@ public final class ModelExecution {
     return state.getRecords().get(key);
   }
 
-  /** Like {@link #findRecord(String)}, but fails if the record has the other type. */
+  /** Like {@link #findRecord(String)}, but fails if the record has another type. */
   @Nullable ModelRecord findRecord(String key, boolean isString) {
     ModelRecord record = findRecord(key);
-    if (record != null && (record.string() != null) != isString) {
+    if (record != null && (record.collection() != null || (record.string() != null) != isString)) {
       throw new ModelError("WRONGTYPE");
     }
     return record;
@@ -86,10 +89,19 @@ public final class ModelExecution {
       @Nullable String string,
       Map<String, String> fields,
       @Nullable Variable expiryTime) {
+    putRecord(key, string, fields, null, expiryTime);
+  }
+
+  void putRecord(
+      String key,
+      @Nullable String string,
+      Map<String, String> fields,
+      @Nullable ModelCollection collection,
+      @Nullable Variable expiryTime) {
     if (expiryTime != null && expiryTime.isBoundToAtMost(clockMillis)) {
       deleteRecord(key);
     } else {
-      state = state.putRecord(key, string, fields, expiryTime);
+      state = state.putRecord(key, string, fields, collection, expiryTime);
     }
   }
 

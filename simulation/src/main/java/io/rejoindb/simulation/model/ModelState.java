@@ -121,12 +121,13 @@ public final class ModelState {
       String key,
       @Nullable String string,
       Map<String, String> fields,
+      @Nullable ModelCollection collection,
       @Nullable Variable expiryTime) {
     Map<String, Variable.VersionOrigin> newOrigins = new HashMap<>(lastOriginsByPartition);
     Variable version =
         Variable.createVersion(newOrigins.compute(getPartition(key), Variable.VersionOrigin::new));
     NavigableMap<String, ModelRecord> newRecords = new TreeMap<>(records);
-    newRecords.put(key, new ModelRecord(string, fields, version, expiryTime));
+    newRecords.put(key, new ModelRecord(string, fields, collection, version, expiryTime));
     Map<String, Variable> newVersions = new HashMap<>(lastVersions);
     newVersions.put(key, version);
     return new ModelState(newRecords, newVersions, newOrigins, lastTokenUsesByPartition);

@@ -52,13 +52,12 @@ final class MoveRun {
   private final double aimProbability;
   private final List<Participant> participants = new ArrayList<>();
 
-  MoveRun(Environment environment, Checkers.Scope scope, boolean hasBackups) {
+  MoveRun(Environment environment, RunProfile profile, Checkers.Scope scope, boolean hasBackups) {
     this.environment = environment;
     this.scope = scope;
     random = environment.random().fork();
-    plan =
-        RunPlan.draw(
-            random, random.drawChance(0.7) ? RunProfile.HEAVY_LOAD : RunProfile.LIGHT_LOAD);
+    RunProfile loadProfile = random.drawChance(0.7) ? RunProfile.HEAVY_LOAD : RunProfile.LIGHT_LOAD;
+    plan = RunPlan.draw(random, profile == RunProfile.COLLECTIONS ? profile : loadProfile);
     losesEntries = random.drawChance(0.25);
     losesReturningSlots = losesEntries && random.drawChance(0.4);
     aimProbability = random.drawElement(List.of(0.0, 0.05, 0.3));

@@ -16,7 +16,10 @@ public enum RunProfile {
   SLOT_MOVES,
 
   /** The same, with an archiver, backups and restores. */
-  BACKUPS;
+  BACKUPS,
+
+  /** Heavy load on lists, sets and sorted sets. Every third seed has moves and backups. */
+  COLLECTIONS;
 
   private static final int BACKUP_SEED_INTERVAL = 4;
   private static final List<RunProfile> CYCLE =

@@ -58,8 +58,10 @@ public final class SeededRun {
       long seed, RunProfile profile, Trace.Output output, Checkers.Scope scope) {
     Environment environment = Environment.create(seed, output);
     environment.loop().setMaxEventCount(MAX_EVENT_COUNT);
-    if (profile == RunProfile.SLOT_MOVES || profile == RunProfile.BACKUPS) {
-      MoveRun run = new MoveRun(environment, scope, profile == RunProfile.BACKUPS);
+    boolean hasBackups =
+        profile == RunProfile.BACKUPS || (profile == RunProfile.COLLECTIONS && seed % 3 == 0);
+    if (profile == RunProfile.SLOT_MOVES || hasBackups) {
+      MoveRun run = new MoveRun(environment, profile, scope, hasBackups);
       return RunResult.capture(seed, environment, run::execute);
     }
     SeededRun run = new SeededRun(environment, profile, scope);

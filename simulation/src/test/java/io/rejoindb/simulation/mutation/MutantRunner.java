@@ -24,6 +24,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: the same, with an archiver, backups and restores. */
   static final String BACKUPS = "backups";
 
+  /** In place of a scenario's name: lists, sets and sorted sets under all faults. */
+  static final String COLLECTIONS = "collections";
+
   @Override
   public String apply(String scenarioName, Long seed) {
     Trace.Output output = Trace.Output.NONE;
@@ -38,6 +41,8 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
           case SLOT_MOVES ->
               SeededRun.run(seed, RunProfile.SLOT_MOVES, output, Checkers.Scope.OUTCOMES);
           case BACKUPS -> SeededRun.run(seed, RunProfile.BACKUPS, output, Checkers.Scope.OUTCOMES);
+          case COLLECTIONS ->
+              SeededRun.run(seed, RunProfile.COLLECTIONS, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
         };
     return result.getFailureName();

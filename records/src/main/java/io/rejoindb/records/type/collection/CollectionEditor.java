@@ -1,7 +1,6 @@
 package io.rejoindb.records.type.collection;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
-import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.row.ChunkedValue;
@@ -12,7 +11,6 @@ import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowKey;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -114,22 +112,12 @@ public final class CollectionEditor extends CollectionReader {
     }
   }
 
-  /** Returns {@code count} elements from {@code startRank} on, with rank 0 after the last. */
-  public List<HashField> readRanks(long startRank, long count) {
-    List<HashField> elements = new ArrayList<>();
-    for (long rank = startRank; rank < startRank + count; rank++) {
-      byte[] name = getNameAt(rank % getElementCount());
-      keyspace.countReadBytes(name.length);
-      elements.add(new HashField(name, requireNonNull(getValue(name))));
-    }
-    return elements;
-  }
-
-  /** Removes all elements, but keeps the expiry time. It must be the editor's first change. */
+  /** Removes all elements, but keeps the expiry time. */
   public void clear() {
-    checkInvariant(!isModified, "a collection is cleared before any other change", rowKey);
-    isModified = record != null;
-    writer.deleteDependentRows(record);
+    isModified |= record != null;
+    if (keys != null) {
+      writer.deleteElementRows(createHeader(keys), keys);
+    }
     packedElements.clear();
     packedBytes = 0;
     keys = null;
@@ -155,12 +143,15 @@ public final class CollectionEditor extends CollectionReader {
       byte[] body = PackedElements.encodeElements(packedElements, packedBytes);
       writer.putRecordRow(rowKey, record, type.packedEncoding, expiryTime, body);
     } else {
-      long nodeIdLimit = ranks == null ? 0 : ranks.getNodeIdLimit();
-      byte[] body =
-          new CollectionHeader(keys.id(), elementRowCount, chunkCount, nodeIdLimit, removedCount)
-              .encode();
-      writer.putRecordRow(rowKey, record, type.rowEncoding, expiryTime, body);
+      writer.putRecordRow(
+          rowKey, record, type.rowEncoding, expiryTime, createHeader(keys).encode());
     }
+  }
+
+  private CollectionHeader createHeader(ElementKeys elementKeys) {
+    long nodeIdLimit = ranks == null ? 0 : ranks.getNodeIdLimit();
+    return new CollectionHeader(
+        elementKeys.id(), elementRowCount, chunkCount, nodeIdLimit, removedCount);
   }
 
   /** Returns the previous value, or null. */

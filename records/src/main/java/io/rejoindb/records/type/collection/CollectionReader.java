@@ -77,6 +77,8 @@ public class CollectionReader {
   }
 
   public final boolean hasElement(byte[] name) {
+    // A packed collection has no row whose lookup would count as work.
+    keyspace.countWork(packedElements.size());
     return findRow(name) != null;
   }
 
@@ -130,6 +132,17 @@ public class CollectionReader {
     return requireNonNull(type.getRankOrder()).extractName(getRanks().getKey(rank));
   }
 
+  /** Returns {@code count} elements from {@code startRank} on, with rank 0 after the last. */
+  public final List<HashField> readRanks(long startRank, long count) {
+    List<HashField> elements = new ArrayList<>();
+    for (long rank = startRank; rank < startRank + count; rank++) {
+      byte[] name = getNameAt(rank % getElementCount());
+      keyspace.countReadBytes(name.length);
+      elements.add(new HashField(name, requireNonNull(getValue(name))));
+    }
+    return elements;
+  }
+
   public final List<HashField> readAllElements() {
     return readPage(START, Long.MAX_VALUE, Long.MAX_VALUE).elements();
   }
@@ -140,6 +153,7 @@ public class CollectionReader {
    */
   public final void visitElements(Predicate<HashField> visitor) {
     if (keys == null) {
+      keyspace.countWork((long) packedElements.size() * ReplySizes.ELEMENT_OVERHEAD_BYTES);
       for (int index = 0;
           index < packedElements.size() && visitor.test(packedElements.get(index)); ) {
         index++;

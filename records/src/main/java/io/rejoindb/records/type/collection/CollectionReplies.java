@@ -104,6 +104,12 @@ public final class CollectionReplies {
     return ValueReplies.holdBytes(collection.keyspace, bytes);
   }
 
+  /** Counts the memory of {@code number}, and returns it. */
+  public static Reply holdNumber(CollectionReader collection, Reply number) {
+    collection.keyspace.countReadBytes(0);
+    return number;
+  }
+
   private static Reply readRow(CollectionReader collection, RowKey key, byte[] name, byte[] row) {
     ChunkedValue chunked = collection.findChunkedValue(name, row);
     return chunked == null

@@ -19,6 +19,7 @@ import io.rejoindb.resp.feed.PackedFields;
 import io.rejoindb.store.RowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +80,7 @@ public abstract class CollectionType implements ValueType {
   }
 
   /** Replaces any record at {@code key} with {@code elements}, or deletes it if there is none. */
-  public final void storeElements(
-      KeyspaceWriter keyspace, byte[] key, Iterable<HashField> elements) {
+  public final void storeElements(KeyspaceWriter keyspace, byte[] key, Stream<HashField> elements) {
     keyspace.deleteRecord(keyspace.findRecord(key));
     CollectionEditor editor = openEditor(keyspace, key);
     elements.forEach(element -> editor.putElement(element.name(), element.value()));

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +25,16 @@ public final class ElementSampler {
   private static final long SAMPLE_SIZE = 32;
 
   private final CollectionReader collection;
-  private final int startChecksum;
+  private final SplittableRandom random;
 
   /**
    * Samples {@code collection} for the command with {@code arguments}. A request that misses the
-   * cache runs again once its rows are fetched, and must then read the same ones. So the start of
-   * the sample depends on the identity of the request's key, instead of being drawn in each run.
+   * cache runs again once its rows are fetched, and must then read the same ones. So the seed is
+   * the identity hash of the request's key, which is random but the same in each run.
    */
   public ElementSampler(CollectionReader collection, Arguments arguments) {
     this.collection = collection;
-    startChecksum = new SplittableRandom(System.identityHashCode(arguments.getKey())).nextInt();
+    random = new SplittableRandom(System.identityHashCode(arguments.getKey()));
   }
 
   /**
@@ -72,7 +71,7 @@ public final class ElementSampler {
   /** Returns the names of {@code count} distinct elements, or of all, in random order. */
   public List<byte[]> pickNames(long count) {
     List<HashField> sample = readSample(Math.max(count, SAMPLE_SIZE));
-    Collections.shuffle(sample, ThreadLocalRandom.current());
+    Collections.shuffle(sample, random);
     return sample.stream().limit(count).map(HashField::name).toList();
   }
 
@@ -108,7 +107,7 @@ public final class ElementSampler {
     int[] indexes = new int[drawCount];
     int distinctCount = 0;
     for (int draw = 0; draw < drawCount; draw++) {
-      long index = ThreadLocalRandom.current().nextLong(collection.getElementCount());
+      long index = random.nextLong(collection.getElementCount());
       indexes[draw] = index < distinctCount ? (int) index : distinctCount++;
     }
     return indexes;
@@ -140,7 +139,7 @@ public final class ElementSampler {
       return new ArrayList<>(collection.readNames(CollectionReader.START, Long.MAX_VALUE));
     }
     List<HashField> sample =
-        new ArrayList<>(collection.readNames(ElementScans.createPosition(startChecksum), size));
+        new ArrayList<>(collection.readNames(ElementScans.createPosition(random.nextInt()), size));
     if (sample.size() < size) {
       sample.addAll(collection.readNames(CollectionReader.START, size - sample.size()));
     }

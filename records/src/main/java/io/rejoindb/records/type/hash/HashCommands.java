@@ -9,6 +9,7 @@ import io.rejoindb.records.handler.ExtendedFloat;
 import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.type.collection.CollectionCommands;
 import io.rejoindb.records.type.collection.CollectionEditor;
 import io.rejoindb.records.type.collection.CollectionReader;
 import io.rejoindb.records.type.collection.CollectionReplies;
@@ -25,12 +26,13 @@ final class HashCommands {
   private HashCommands() {}
 
   static void addHandlers(CommandHandlers handlers) {
+    CollectionCommands shared = new CollectionCommands(HashType.INSTANCE);
     handlers
         .addRead("hget", HashCommands::executeHget)
         .addRead("hmget", HashCommands::executeHmget)
         .addRead("hexists", HashCommands::executeHexists)
         .addRead("hstrlen", HashCommands::executeHstrlen)
-        .addRead("hlen", HashCommands::executeHlen)
+        .addRead("hlen", shared::countElements)
         .addRead("hgetall", createListHandler(Content.NAMES_AND_VALUES, AggregateKind.MAP))
         .addRead("hkeys", createListHandler(Content.NAMES, AggregateKind.ARRAY))
         .addRead("hvals", createListHandler(Content.VALUES, AggregateKind.ARRAY))
@@ -39,7 +41,7 @@ final class HashCommands {
         .addWrite("hset", HashCommands::executeHset)
         .addWrite("hmset", HashCommands::executeHmset)
         .addWrite("hsetnx", HashCommands::executeHsetnx)
-        .addWrite("hdel", HashCommands::executeHdel)
+        .addWrite("hdel", shared::removeElements)
         .addWrite("hgetdel", HashCommands::executeHgetdel)
         .addWrite("hincrby", HashCommands::executeHincrby)
         .addWrite("hincrbyfloat", HashCommands::executeHincrbyfloat);
@@ -88,10 +90,6 @@ final class HashCommands {
     return Reply.integer(Math.max(0, getValueLength(keyspace, arguments)));
   }
 
-  private static Reply executeHlen(KeyspaceReader keyspace, Arguments arguments) {
-    return Reply.integer(openHash(keyspace, arguments).getElementCount());
-  }
-
   private static Reply executeHset(KeyspaceWriter keyspace, Arguments arguments) {
     arguments.checkPairs(2);
     CollectionEditor hash = editHash(keyspace, arguments);
@@ -113,16 +111,6 @@ final class HashCommands {
     return getValueLength(keyspace, arguments) < 0
         ? executeHset(keyspace, arguments)
         : Replies.ofBoolean(false);
-  }
-
-  private static Reply executeHdel(KeyspaceWriter keyspace, Arguments arguments) {
-    CollectionEditor hash = editHash(keyspace, arguments);
-    int removedCount = 0;
-    for (int index = 2; index < arguments.getCount(); index++) {
-      removedCount += hash.removeElement(arguments.getBytes(index)) ? 1 : 0;
-    }
-    hash.save();
-    return Reply.integer(removedCount);
   }
 
   private static Reply executeHgetdel(KeyspaceWriter keyspace, Arguments arguments) {

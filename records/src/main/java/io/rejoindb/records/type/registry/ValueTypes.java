@@ -8,13 +8,22 @@ import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.ValueType;
 import io.rejoindb.records.type.collection.CollectionType;
 import io.rejoindb.records.type.hash.HashType;
+import io.rejoindb.records.type.list.ListType;
+import io.rejoindb.records.type.set.SetType;
+import io.rejoindb.records.type.sortedset.SortedSetType;
 import io.rejoindb.records.type.string.StringType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** All value types. */
 public final class ValueTypes {
-  private static final List<ValueType> TYPES = List.of(StringType.INSTANCE, HashType.INSTANCE);
+  private static final List<ValueType> TYPES =
+      List.of(
+          StringType.INSTANCE,
+          HashType.INSTANCE,
+          SetType.INSTANCE,
+          SortedSetType.INSTANCE,
+          ListType.INSTANCE);
 
   private static final @Nullable ValueType[] TYPES_BY_ID = new ValueType[Encoding.TYPE_ID_COUNT];
 

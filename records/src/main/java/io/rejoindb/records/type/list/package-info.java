@@ -1,0 +1,2 @@
+/** Lists. */
+package io.rejoindb.records.type.list;

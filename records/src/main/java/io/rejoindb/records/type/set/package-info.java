@@ -1,0 +1,2 @@
+/** Sets. */
+package io.rejoindb.records.type.set;

@@ -1,0 +1,2 @@
+/** Sorted sets. */
+package io.rejoindb.records.type.sortedset;

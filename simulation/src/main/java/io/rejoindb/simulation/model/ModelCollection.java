@@ -1,0 +1,41 @@
+package io.rejoindb.simulation.model;
+
+import io.rejoindb.resp.Reply;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A list, a set or a sorted set. Immutable.
+ *
+ * @param type as {@code TYPE} replies it
+ * @param elements in the order of their ranks
+ * @param scores by member; empty unless it is a sorted set
+ */
+record ModelCollection(String type, List<String> elements, Map<String, Long> scores) {
+  /** The members of a set, in any order. */
+  private record Members(List<String> members) implements ReplyPattern {
+    @Override
+    public boolean matches(Reply reply, Map<Variable, Long> bindings) {
+      return reply instanceof Reply.Set(List<Reply> actual)
+          && actual.size() == members.size()
+          && new HashSet<>(actual).containsAll(members.stream().map(Reply::bulk).toList());
+    }
+  }
+
+  /** Returns the reply of {@code SMEMBERS}, {@code ZRANGE WITHSCORES} or {@code LRANGE}. */
+  ReplyPattern toPattern() {
+    return type.equals("set")
+        ? new Members(elements)
+        : new ReplyPattern.Elements(elements.stream().map(this::createElementPattern).toList());
+  }
+
+  private ReplyPattern createElementPattern(String element) {
+    Long score = scores.get(element);
+    return score == null
+        ? ReplyPattern.ofText(element)
+        : ReplyPattern.ofElements(
+            ReplyPattern.ofText(element),
+            new ReplyPattern.Exact(Reply.float64(score.doubleValue())));
+  }
+}
