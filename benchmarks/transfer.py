@@ -89,7 +89,7 @@ def main():
         time_command("replay", f"restore --backup backups --time {end_time} --directory result")
         shutil.rmtree(directory / "result")
         time_command("backup", f"backup {config} --directory backups")
-        time_command("restore", "restore --backup backups --directory result")
+        time_command("restore", "restore --backup backups/backup-000002 --directory result")
         time_command("one_order", f"restore-records {config} --backup backups --prefix {{order:0}}")
         print(json.dumps(report))
 

@@ -227,7 +227,7 @@ public final class ClusterBackup {
       throw new ImageUnavailableException("have its slots confirmed after force-recover");
     }
     return new CommittedPrefix(
-        requireNonNull(view.findLeader().orElseThrow().report().history()).id(), index);
+        requireNonNull(view.findLeader().orElseThrow().report().history()), index);
   }
 
   private GroupBackup copyFrom(
@@ -235,12 +235,12 @@ public final class ClusterBackup {
       throws IOException {
     GroupArchive archive =
         GroupArchive.findLatestBranch(
-            repository.getDirectory(), copy.group(), required.historyId());
+            repository.getDirectory(), copy.group(), required.history().id());
     try (ImageSource image = images.openImage(source.name(), requireNonNull(source.address()))) {
       // The source may have restarted on any volume since its status.
       HistoryId historyId = image.getManifest().historyId();
       CommittedPrefix expected =
-          historyId.equals(required.historyId())
+          historyId.equals(required.history().id())
               ? required
               : readCommittedPrefix(admin.observeGroup(copy.group())); // After a forced recovery.
       String shortfall = expected.findShortfall(historyId, image.getManifest().log().lastIndex());
@@ -251,6 +251,7 @@ public final class ClusterBackup {
       return copy.copyImage(
           image,
           source.name(),
+          expected.history(),
           historyId.equals(archive.historyId()) ? archive.branch() : 0,
           byteCount -> {
             deadline.recordProgress();

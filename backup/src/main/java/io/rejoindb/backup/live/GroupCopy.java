@@ -8,6 +8,7 @@ import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.CorruptDataException;
@@ -19,6 +20,7 @@ import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.image.CheckpointCopier;
 import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.store.rocks.RocksStoreFactory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,11 +46,16 @@ record GroupCopy(
   /**
    * Copies and verifies {@code image}, linking the files that the previous backup has.
    *
+   * @param history that of {@code image}
    * @param archiveBranch the latest {@link GroupArchive#branch} before {@code image} was created
    * @param onTransfer receives the byte count of each chunk
    */
   GroupBackup copyImage(
-      ImageSource image, MemberName source, long archiveBranch, LongConsumer onTransfer)
+      ImageSource image,
+      MemberName source,
+      History history,
+      long archiveBranch,
+      LongConsumer onTransfer)
       throws IOException {
     long startMillis = System.currentTimeMillis();
     String directory = BackupRepository.getGroupDirectory(BackupRepository.PARTIAL_NAME, group);
@@ -68,6 +75,9 @@ record GroupCopy(
     if (!position.equals(image.getManifest().log().base())) {
       throw new CorruptDataException(
           "the copy is at " + position + ", not at " + image.getManifest().log().base());
+    }
+    if (!VersionEpochs.hasEnteredHistory(history, disk, directory)) {
+      throw new ImageUnavailableException(source + " has not applied the start of its history yet");
     }
     List<BackupFile> files = new ArrayList<>();
     for (ImageFile file : ImageFile.listFiles(disk, directory)) {

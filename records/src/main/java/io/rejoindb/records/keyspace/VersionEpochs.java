@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the versions of different histories apart. Each epoch has its own range, so a history's
@@ -70,19 +72,37 @@ public final class VersionEpochs {
    * Returns whether it did.
    */
   static boolean enterHistory(History history, RowOverlay overlay, KeyspaceMetadata metadata) {
-    UUID id = history.id().value();
-    byte[] encodedId =
-        ByteBuffer.allocate(2 * Long.BYTES)
-            .putLong(id.getMostSignificantBits())
-            .putLong(id.getLeastSignificantBits())
-            .array();
-    if (history.epoch() == 0 || Arrays.equals(overlay.getValue(HISTORY_ROW), encodedId)) {
+    if (hasEnteredHistory(history, overlay::getValue)) {
       return false;
     }
-    startRange(history.epoch(), id, metadata);
-    overlay.putRow(HISTORY_ROW, encodedId);
+    startRange(history.epoch(), history.id().value(), metadata);
+    overlay.putRow(HISTORY_ROW, encodeId(history));
     overlay.deleteRow(TERM_ROW);
     return true;
+  }
+
+  /**
+   * Returns whether {@code rows} have the first data entry of {@code history}. Until then, their
+   * ownership is that of the replaced history, and does not show that it is unconfirmed.
+   */
+  public static boolean hasEnteredHistory(
+      History history, Function<RowKey, byte @Nullable []> rows) {
+    return history.epoch() == 0 || Arrays.equals(rows.apply(HISTORY_ROW), encodeId(history));
+  }
+
+  /** As the other overload, for the checkpoint in {@code directory}. */
+  public static boolean hasEnteredHistory(History history, LocalDisk disk, String directory)
+      throws IOException {
+    byte[] row = RocksStoreFactory.readRow(disk, directory, HISTORY_ROW);
+    return hasEnteredHistory(history, _ -> row);
+  }
+
+  private static byte[] encodeId(History history) {
+    UUID id = history.id().value();
+    return ByteBuffer.allocate(2 * Long.BYTES)
+        .putLong(id.getMostSignificantBits())
+        .putLong(id.getLeastSignificantBits())
+        .array();
   }
 
   private static void startRange(int minEpoch, UUID id, KeyspaceMetadata metadata) {

@@ -12,10 +12,12 @@ import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.records.keyspace.Timeline;
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.serving.ServingHost;
 import io.rejoindb.store.RowReader;
@@ -23,6 +25,7 @@ import io.rejoindb.store.memory.MemoryRowStore;
 import io.rejoindb.store.state.OwnershipRows;
 import io.rejoindb.transfer.ArchiveRequest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -99,16 +102,19 @@ final class SimulatedBackup {
   }
 
   private void fetchPrefix(GroupId group) {
+    List<History> histories = new ArrayList<>();
     site.leaders.fetchReply(
         group,
         ArchiveRequest.PROBE,
-        _ -> {},
+        histories::add,
         reply -> {
           ArchiveRequest end = reply == null ? null : reply.logEnd();
           process.schedule(
               drawDelay(),
               () -> {
-                if (end == null || !tryCopy(group, end)) {
+                if (end == null
+                    || !tryCopy(
+                        group, new CommittedPrefix(histories.getFirst(), end.after().index()))) {
                   process.schedule(RETRY_DELAY, () -> fetchPrefix(group));
                 } else if (--pendingCopyCount == 0) {
                   takeNextStep();
@@ -117,20 +123,21 @@ final class SimulatedBackup {
         });
   }
 
-  private boolean tryCopy(GroupId group, ArchiveRequest logEnd) throws IOException {
+  private boolean tryCopy(GroupId group, CommittedPrefix prefix) throws IOException {
     CoreHost source = drawMember(group);
     if (source == null) {
       return false;
     }
     HistoryId historyId = requireNonNull(source.getStorage().getHistory()).id();
     MemoryRowStore store = source.getStorage().getRows();
-    CommittedPrefix prefix = new CommittedPrefix(logEnd.historyId(), logEnd.after().index());
+    RowReader rows = store.getLatestRows();
     LogEntry lastEntry =
         requireNonNull(site.records.get(group)).findEntry(historyId, store.getAppliedIndex());
-    if (prefix.findShortfall(historyId, store.getAppliedIndex()) != null || lastEntry == null) {
+    if (prefix.findShortfall(historyId, store.getAppliedIndex()) != null
+        || !VersionEpochs.hasEnteredHistory(prefix.history(), rows::getValue)
+        || lastEntry == null) {
       return false;
     }
-    RowReader rows = store.getLatestRows();
     GroupBackup copy =
         new GroupBackup(
             group,

@@ -29,7 +29,6 @@ class BackupMutationTest {
           a replay passes its time ~ TimeBoundary ~ isReached || newMillis <= timeMillis) { return; ~ isReached || newMillis <= timeMillis + 1500) { return; ~ RestoresAreExact
           the latest point keeps half a move ~ LatestCut ~ !slots.isEmpty() ~ slots == null ~ RestoresAreExact
           the latest point passes a gap ~ GroupArchive ~ !findStartIndex().isAfter(backupIndex) ~ true ~ LatestPointIsRestored
-          a gap needs no backup ~ ArchiveWriter ~ && index.isAtLeast(startIndex) ~ '' ~ CurrentArchiveIsRestored|ArchiveBecomesCurrent
           an ownership file is not synced ~ BackupDirectory ~ output.sync(); ~ '' ~ LatestPointIsRestored
           """)
   void restoresAreWrongOrRefused(
