@@ -93,7 +93,7 @@ public final class AdminClient {
     List<GroupView> views = observeGroups(groups);
     return ClusterStatus.create(
             config.getLayout().name(), config.getClusterId(), analyzeGroups(views))
-        .withSlotProblems(views, config.getLayout().groupCount());
+        .withSlotProblems(views);
   }
 
   /** The logs of a group that cannot recover may all predate a {@code replace-member}. */

@@ -303,6 +303,10 @@ public final class FakeCluster implements ProcessGateway {
         process.proven = true;
         leaders.put(group, name);
       }
+      case AdminAction.BallotStep step -> {
+        return RequestResult.accept(
+            Json.format(process.answerBallot(group, step.toRequest(), layout)));
+      }
       case AdminAction.TransferLeadership transfer -> leaders.put(group, transfer.target());
       case AdminAction.ForceRecover _ -> {
         if (!cancelsForcedRecovery) {

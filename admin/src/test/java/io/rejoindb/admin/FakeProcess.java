@@ -7,9 +7,17 @@ import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.StatusFailure;
+import io.rejoindb.config.BallotState;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.BallotRequest;
+import io.rejoindb.config.ballot.GroupReport;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -128,5 +136,28 @@ public final class FakeProcess {
 
   private static GenerationId createGenerationId() {
     return new GenerationId(UUID.randomUUID());
+  }
+
+  /** Takes each request at once, and has no moves. */
+  GroupReport answerBallot(GroupId group, BallotRequest request, ClusterLayout layout) {
+    SlotOwnership own =
+        slots == null
+            ? SlotOwnership.createInitial(layout.getInitialSlots(group))
+            : slots.ownership();
+    BallotState ballotState = own.ballotState();
+    SlotOwnership updated =
+        switch (request) {
+          case BallotRequest.Describe _ -> own;
+          case BallotRequest.Lock lock ->
+              own.withBallotState(
+                  ballotState.withLock(lock.ballot(), lock.groups(), lock.versionFloor()));
+          case BallotRequest.Assign assign ->
+              own.withoutSlots(SlotSet.ALL)
+                  .assignSlots(SlotSet.ofBits(assign.ownedSlots()), SlotEpoch.INITIAL, null)
+                  .withBallotState(ballotState.withAssignment(assign.groups()))
+                  .withNeedsConfirmation(false);
+        };
+    slots = new SlotsReport(group, true, updated, List.of());
+    return new GroupReport(history.id(), updated, 0, SlotSet.EMPTY);
   }
 }

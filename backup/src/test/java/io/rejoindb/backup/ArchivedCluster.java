@@ -14,9 +14,11 @@ import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
 import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DataEntry;
@@ -29,10 +31,10 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.LocalDisk;
-import io.rejoindb.records.keyspace.DisputeRow;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LoggedState;
+import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.row.StoredRecord;
@@ -41,6 +43,8 @@ import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.rocks.RocksStateStore;
 import io.rejoindb.store.rocks.RocksStoreFactory;
+import io.rejoindb.store.state.LegacyDisputeRows;
+import io.rejoindb.store.state.OwnershipRows;
 import io.rejoindb.transfer.ArchiveRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -134,10 +138,18 @@ public final class ArchivedCluster implements AutoCloseable {
       throws IOException {
     SlotMove move =
         new SlotMove(
-            UUID.randomUUID(), slots, target.id, source.history.id(), 1, SlotMove.Step.RELEASED, 1);
+            UUID.randomUUID(),
+            slots,
+            target.id,
+            source.history.id(),
+            SlotEpoch.fromLong(1),
+            SlotMove.Step.RELEASED,
+            1);
     source.setOwnership(
-        source.ownership.assignSlots(slots, 1, target.id).withMove(move), releaseSeconds);
-    target.setOwnership(target.ownership.assignSlots(slots, 1, null), acquisitionSeconds);
+        source.ownership.assignSlots(slots, SlotEpoch.fromLong(1), target.id).withMove(move),
+        releaseSeconds);
+    target.setOwnership(
+        target.ownership.assignSlots(slots, SlotEpoch.fromLong(1), null), acquisitionSeconds);
   }
 
   @Override
@@ -262,7 +274,17 @@ public final class ArchivedCluster implements AutoCloseable {
           seconds,
           keyspace -> {
             keyspace.setOwnership(ownership, slots);
-            DisputeRow.createRow(slots, ownership).writeRow(keyspace);
+            byte[] row =
+                Encoder.encode(
+                    List.of(slots),
+                    (out, disputes) ->
+                        out.writeList(
+                            disputes,
+                            (_, disputed) -> {
+                              out.writeList(disputed.ranges(), OwnershipRows::encodeRange);
+                              out.writeLong(0);
+                            }));
+            SlotRows.insertRow(keyspace, LegacyDisputeRows.STORED_KEY, row);
           });
       return this;
     }

@@ -29,7 +29,7 @@ import io.rejoindb.cli.setup.ConfigCommand;
 import io.rejoindb.cli.setup.KubernetesCommand;
 import io.rejoindb.cli.setup.PlacementCommand;
 import io.rejoindb.cli.slots.AddGroupsCommand;
-import io.rejoindb.cli.slots.ClaimSlotsCommand;
+import io.rejoindb.cli.slots.AssignSlotsCommand;
 import io.rejoindb.cli.slots.MoveSlotsCommand;
 import io.rejoindb.cli.slots.RebalanceCommand;
 import io.rejoindb.cli.slots.RemoveGroupCommand;
@@ -100,7 +100,7 @@ public final class RootCommand {
           AddGroupsCommand.class,
           RebalanceCommand.class,
           MoveSlotsCommand.class,
-          ClaimSlotsCommand.class,
+          AssignSlotsCommand.class,
           RemoveGroupCommand.class,
           MoveLeaderCommand.class,
           ReplaceMemberCommand.class,

@@ -27,8 +27,8 @@ public final class SlotMap {
     long[] epochs = new long[owners.length];
     for (SlotClaim claim : claims) {
       for (int slot = claim.slots().first(); slot <= claim.slots().last(); slot++) {
-        if (claim.epoch() > epochs[slot]) {
-          epochs[slot] = claim.epoch();
+        if (claim.epoch().toLong() > epochs[slot]) {
+          epochs[slot] = claim.epoch().toLong();
           owners[slot] = (short) claim.owner().value();
         }
       }

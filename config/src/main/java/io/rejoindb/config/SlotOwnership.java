@@ -1,5 +1,7 @@
 package io.rejoindb.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.consensus.model.GroupId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,17 +16,19 @@ import org.jspecify.annotations.Nullable;
  * The slots of one group at one position of its log. See docs/slot-moves.md.
  *
  * @param revision counts the changes within one history
- * @param assignments sorted and disjoint; they omit the slots that the group has never owned
+ * @param assignments sorted and disjoint; they omit the slots that the group has never owned, or
+ *     has lost in a ballot
  * @param aborts the latest moves that this group has aborted as their source, oldest first
- * @param needsConfirmation whether the group is in a new history, and serves nothing until it has
- *     compared its slots with those of the other groups
+ * @param needsConfirmation whether the group is in a new history, and serves nothing until a ballot
+ *     has assigned its slots
  */
 public record SlotOwnership(
     long revision,
     List<SlotAssignment> assignments,
     List<SlotMove> moves,
     List<Abort> aborts,
-    boolean needsConfirmation) {
+    boolean needsConfirmation,
+    BallotState ballotState) {
   private static final int MAX_ABORT_COUNT = 16;
 
   /** Why a move was aborted. */
@@ -34,15 +38,18 @@ public record SlotOwnership(
     assignments = List.copyOf(assignments);
     moves = List.copyOf(moves);
     aborts = List.copyOf(aborts);
+    // The JSON of a build before format 6 lacks the field.
+    ballotState = requireNonNullElse(ballotState, BallotState.NONE);
   }
 
   public static SlotOwnership createInitial(List<SlotRange> slots) {
     return new SlotOwnership(
         0,
-        slots.stream().map(range -> new SlotAssignment(range, 0, null)).toList(),
+        slots.stream().map(range -> new SlotAssignment(range, SlotEpoch.INITIAL, null)).toList(),
         List.of(),
         List.of(),
-        false);
+        false,
+        BallotState.NONE);
   }
 
   public @Nullable SlotAssignment findAssignment(int slot) {
@@ -50,15 +57,30 @@ public record SlotOwnership(
     return index < 0 ? null : assignments.get(index);
   }
 
-  /** Returns the epoch of {@code slot}, or -1 if the group has never owned it. */
-  public long getEpoch(int slot) {
+  public SlotEpoch getEpoch(int slot) {
     SlotAssignment assignment = findAssignment(slot);
-    return assignment == null ? -1 : assignment.epoch();
+    return assignment == null ? SlotEpoch.NONE : assignment.epoch();
   }
 
   /** Returns the highest {@link #getEpoch} of {@code slots}. */
-  public long getHighestEpoch(SlotSet slots) {
-    return slots.toBits().stream().mapToLong(this::getEpoch).max().orElse(-1);
+  public SlotEpoch getHighestEpoch(SlotSet slots) {
+    return slots.toBits().stream().mapToObj(this::getEpoch).reduce(SlotEpoch.NONE, SlotEpoch::max);
+  }
+
+  /**
+   * Returns the epoch of a move that starts now. No earlier move from this group has a higher one.
+   */
+  public SlotEpoch computeMoveEpoch() {
+    SlotEpoch highest =
+        assignments.stream()
+            .map(SlotAssignment::epoch)
+            .reduce(new SlotEpoch(ballotState.assignedNumber(), 0), SlotEpoch::max);
+    return new SlotEpoch(highest.ballotNumber(), highest.moveNumber() + 1);
+  }
+
+  /** Returns whether the group may release and acquire slots. */
+  public boolean canMoveSlots() {
+    return !needsConfirmation && !ballotState.isLocked();
   }
 
   public boolean ownsSlot(int slot) {
@@ -113,26 +135,6 @@ public record SlotOwnership(
     return needsConfirmation ? SlotSet.EMPTY : getOwnedSlots();
   }
 
-  /** Returns the present and former slots whose epoch is not {@link SlotAssignment#isVerified}. */
-  public SlotSet getUnverifiedSlots() {
-    return selectSlots(assignment -> !SlotAssignment.isVerified(assignment.epoch()));
-  }
-
-  /** Returns the owned slots of {@code range} that a release in {@code releaseEpoch} disputes. */
-  public BitSet findSlotsDisputedByRelease(SlotRange range, long releaseEpoch) {
-    BitSet disputed = new BitSet();
-    // No claim or confirmation in generation 0 has skipped an owner.
-    if (SlotAssignment.getGeneration(releaseEpoch) == 0) {
-      return disputed;
-    }
-    for (int slot = range.first(); slot <= range.last(); slot++) {
-      if (ownsSlot(slot) && releaseEpoch > getEpoch(slot)) {
-        disputed.set(slot);
-      }
-    }
-    return disputed;
-  }
-
   public SlotSet selectSlots(Predicate<SlotAssignment> filter) {
     return new SlotSet(assignments.stream().filter(filter).map(SlotAssignment::slots).toList());
   }
@@ -153,10 +155,20 @@ public record SlotOwnership(
   /**
    * Returns a copy in which {@code slots} belong to {@code recipient}, or with null, to this group.
    */
-  public SlotOwnership assignSlots(SlotSet slots, long epoch, @Nullable GroupId recipient) {
+  public SlotOwnership assignSlots(SlotSet slots, SlotEpoch epoch, @Nullable GroupId recipient) {
+    return replaceAssignments(
+        slots,
+        slots.ranges().stream().map(range -> new SlotAssignment(range, epoch, recipient)).toList());
+  }
+
+  /** Returns a copy that has no record of {@code slots}. */
+  public SlotOwnership withoutSlots(SlotSet slots) {
+    return replaceAssignments(slots, List.of());
+  }
+
+  private SlotOwnership replaceAssignments(SlotSet slots, List<SlotAssignment> replacements) {
     BitSet assigned = slots.toBits();
-    List<SlotAssignment> parts = new ArrayList<>();
-    slots.ranges().forEach(range -> parts.add(new SlotAssignment(range, epoch, recipient)));
+    List<SlotAssignment> parts = new ArrayList<>(replacements);
     for (SlotAssignment old : assignments) {
       for (int first = assigned.nextClearBit(old.slots().first()); first <= old.slots().last(); ) {
         int end = assigned.nextSetBit(first);
@@ -166,19 +178,21 @@ public record SlotOwnership(
       }
     }
     parts.sort(Comparator.comparingInt(part -> part.slots().first()));
-    return new SlotOwnership(revision + 1, parts, moves, aborts, needsConfirmation);
+    return new SlotOwnership(revision + 1, parts, moves, aborts, needsConfirmation, ballotState);
   }
 
   /** Returns a copy with {@code move}, which replaces any move with its id. */
   public SlotOwnership withMove(SlotMove move) {
     List<SlotMove> updated = new ArrayList<>(withoutMove(move.id()).moves);
     updated.add(move);
-    return new SlotOwnership(revision + 1, assignments, updated, aborts, needsConfirmation);
+    return new SlotOwnership(
+        revision + 1, assignments, updated, aborts, needsConfirmation, ballotState);
   }
 
   public SlotOwnership withoutMove(UUID moveId) {
     List<SlotMove> updated = moves.stream().filter(move -> !move.id().equals(moveId)).toList();
-    return new SlotOwnership(revision + 1, assignments, updated, aborts, needsConfirmation);
+    return new SlotOwnership(
+        revision + 1, assignments, updated, aborts, needsConfirmation, ballotState);
   }
 
   public SlotOwnership withAbort(Abort abort) {
@@ -186,10 +200,19 @@ public record SlotOwnership(
         Stream.concat(
                 aborts.stream().skip(aborts.size() < MAX_ABORT_COUNT ? 0 : 1), Stream.of(abort))
             .toList();
-    return new SlotOwnership(revision + 1, assignments, moves, updated, needsConfirmation);
+    return new SlotOwnership(
+        revision + 1, assignments, moves, updated, needsConfirmation, ballotState);
+  }
+
+  public boolean hasAborted(UUID moveId) {
+    return aborts.stream().anyMatch(abort -> abort.moveId().equals(moveId));
+  }
+
+  public SlotOwnership withBallotState(BallotState state) {
+    return new SlotOwnership(revision + 1, assignments, moves, aborts, needsConfirmation, state);
   }
 
   public SlotOwnership withNeedsConfirmation(boolean isNeeded) {
-    return new SlotOwnership(revision + 1, assignments, moves, aborts, isNeeded);
+    return new SlotOwnership(revision + 1, assignments, moves, aborts, isNeeded, ballotState);
   }
 }

@@ -5,7 +5,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
-import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.connection.ClientPort;
 import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.connection.loop.ConnectionLoops;
@@ -156,7 +155,7 @@ public final class Frontend {
   }
 
   /** Returns the slots that have traffic or, if {@code includesSizes}, keys. It blocks. */
-  public SlotUsageReport measureSlotUsage(boolean includesSizes, MoveFormat moveFormat) {
+  public SlotUsageReport measureSlotUsage(boolean includesSizes) {
     SlotSizes sizes = includesSizes ? context.replica().fetchSlotSizes().join() : SlotSizes.EMPTY;
     Topology topology = context.topology();
     int groupIdLimit =
@@ -167,8 +166,7 @@ public final class Frontend {
         SlotStatsCommand.listUsage(context, IntStream.range(0, HashSlots.SLOT_COUNT), sizes)
             .filter(usage -> usage.requestCount() > 0 || usage.keyCount() > 0)
             .toList(),
-        topology.listAddedMembers(),
-        moveFormat);
+        topology.listAddedMembers());
   }
 
   /** Starts to listen. It may be called again after a failure. */

@@ -2,6 +2,7 @@ package io.rejoindb.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.connection.RespSocket;
@@ -98,7 +99,7 @@ class LibraryRoutingTest extends FrontendTestBase {
     client.callAll("CLIENT SETINFO LIB-NAME " + libraryName, "SET {c}:1 x");
     server.topology.setOwnership(
         SlotOwnership.createInitial(SlotSet.ofRange(0, 8191).ranges())
-            .assignSlots(SlotSet.ofRange(0, 3999), 1, new GroupId(1)));
+            .assignSlots(SlotSet.ofRange(0, 3999), SlotEpoch.fromLong(1), new GroupId(1)));
 
     assertThat(client.call(command)).startsWith(expectedPrefix);
   }

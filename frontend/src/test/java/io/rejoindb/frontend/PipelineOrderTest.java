@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.connection.RespSocket;
@@ -502,7 +503,8 @@ class PipelineOrderTest extends FrontendTestBase {
 
   private void acquireAllSlots() {
     server.topology.setOwnership(
-        SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ALL, 1, null));
+        SlotOwnership.createInitial(List.of())
+            .assignSlots(SlotSet.ALL, SlotEpoch.fromLong(1), null));
   }
 
   private static List<String> listCodes(List<String> replies) {

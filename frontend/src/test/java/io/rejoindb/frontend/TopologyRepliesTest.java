@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
@@ -46,7 +47,7 @@ class TopologyRepliesTest {
     topology.refreshConfiguration(topology.getLayout().withAddedGroups(1));
     topology.setOwnership(
         SlotOwnership.createInitial(SlotSet.ALL.ranges())
-            .assignSlots(SlotSet.ofRange(5, 9), 1, new GroupId(1)));
+            .assignSlots(SlotSet.ofRange(5, 9), SlotEpoch.fromLong(1), new GroupId(1)));
 
     List<Reply> entries = ((Reply.Array) new TopologyReplies(topology).getSlots()).elements();
 
@@ -61,7 +62,7 @@ class TopologyRepliesTest {
     topology.refreshConfiguration(topology.getLayout().withAddedGroups(2));
     topology.setOwnership(
         SlotOwnership.createInitial(SlotSet.ALL.ranges())
-            .assignSlots(SlotSet.ofRange(5, 9), 1, new GroupId(2)));
+            .assignSlots(SlotSet.ofRange(5, 9), SlotEpoch.fromLong(1), new GroupId(2)));
     TopologyReplies replies = new TopologyReplies(topology);
 
     assertThat(

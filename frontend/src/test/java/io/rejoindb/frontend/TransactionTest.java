@@ -2,6 +2,7 @@ package io.rejoindb.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
@@ -142,7 +143,8 @@ class TransactionTest extends FrontendTestBase {
     client.call("WATCH b");
     if (hasSlotMoved) {
       server.topology.setOwnership(
-          SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ALL, 1, new GroupId(1)));
+          SlotOwnership.createInitial(List.of())
+              .assignSlots(SlotSet.ALL, SlotEpoch.fromLong(1), new GroupId(1)));
     } else {
       server.replica.stopServing(ProposalCallback::onNotApplied);
       server.setLeader("orders-0-1");

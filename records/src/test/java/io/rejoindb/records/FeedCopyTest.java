@@ -3,6 +3,7 @@ package io.rejoindb.records;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
@@ -116,7 +117,11 @@ class FeedCopyTest {
   void copyReadsNoRowsOfSlotsThatTheSnapshotHasReleased() {
     group.call("SET {t}a 1");
     group.keyspace.setOwnership(
-        group.keyspace.getOwnership().assignSlots(SlotSet.ALL, 1, new GroupId(1)), SlotSet.ALL);
+        group
+            .keyspace
+            .getOwnership()
+            .assignSlots(SlotSet.ALL, SlotEpoch.fromLong(1), new GroupId(1)),
+        SlotSet.ALL);
     group.commitEntry();
     startAtLogEnd();
 

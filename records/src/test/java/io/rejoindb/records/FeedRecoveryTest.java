@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.execution.ServingOptions;
@@ -21,13 +22,14 @@ class FeedRecoveryTest {
   private final int emptyEntryCount = target.replica.log.size();
   private final int writeEntryCount;
   private final int importEntryCount;
+  private final String startCursor;
   private final String sourceCursor;
   private final String handoffCursor;
 
   FeedRecoveryTest() {
     source.call("SET {t} value");
     writeEntryCount = source.replica.log.size();
-    String startCursor = cluster.readBatch(source, "NOW").cursor();
+    startCursor = cluster.readBatch(source, "NOW").cursor();
     cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
     importEntryCount = target.replica.log.size();
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
@@ -47,18 +49,20 @@ class FeedRecoveryTest {
   }
 
   @Test
-  void handoffSurvivesARecoveryAfterWhichTheCopyIsRepeated() {
-    recoverTarget(importEntryCount);
-    assertThat(cluster.readBatch(target, handoffCursor).state())
-        .isEqualTo(ChangeBatch.State.PENDING);
-
-    cluster.isHeld = _ -> false;
-    cluster.finishMoves();
+  void handoffSurvivesABallotThatCompletesItsMove() {
+    cluster.assignSlots();
 
     assertThat(
             getFirstChange(
                 cluster.readBatch(target, cluster.readBatch(target, handoffCursor).cursor())))
-        .isEqualTo(new Change.Acquire(SLOTS.toBits(), 1));
+        .isEqualTo(new Change.Acquire(SLOTS.toBits(), new SlotEpoch(1, 1).toLong()));
+  }
+
+  @Test
+  void handoffIsInvalidOnceABallotHasEndedAnIncompleteImport() {
+    recoverTarget(importEntryCount);
+
+    assertCursorIsInvalid(target, handoffCursor);
   }
 
   @Test
@@ -74,9 +78,8 @@ class FeedRecoveryTest {
   }
 
   @Test
-  void streamIsInvalidAtAnAdoptionAndANewOneStartsAfterIt() {
+  void streamIsInvalidAtAnAssignmentAndANewOneStartsAfterIt() {
     recoverTarget(emptyEntryCount);
-    assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
 
     assertCursorIsInvalid(source, sourceCursor);
 
@@ -92,25 +95,23 @@ class FeedRecoveryTest {
   }
 
   @Test
-  void recoveredSourceStartsNoStreamBeforeItsConfirmationCommits() {
+  void recoveredSourceServesNoStreamOfSlotsThatItLoses() {
     cluster.isHeld = _ -> false;
     cluster.finishMoves();
-    cluster.isolateGroups(source);
     source.forceRecover(writeEntryCount);
-    source.replica.isCommitHeld = true;
-    cluster.isolateGroups();
-    assertThat(source.call("GET {t}")).contains("MOVED");
-
     assertThat(TestConnection.format(cluster.callFeed(source, "NOW COPY 0")))
         .contains("NOTAPPLIED");
 
-    source.replica.releaseAll();
+    cluster.assignSlots();
+
     var acquire = (Change.Acquire) getFirstChange(cluster.readBatch(source, "NOW COPY 0"));
     assertThat(acquire.slots().intersects(SLOTS.toBits())).isFalse();
+    assertCursorIsInvalid(source, startCursor);
   }
 
   private void recoverTarget(int entryCount) {
     target.forceRecover(entryCount);
+    cluster.assignSlots();
     assertThat(target.call("DBSIZE")).isEqualTo("0");
   }
 

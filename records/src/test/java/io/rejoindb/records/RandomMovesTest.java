@@ -115,7 +115,7 @@ class RandomMovesTest {
           .filter(client -> client.pollReply() && random.nextInt(100) == 0)
           .forEach(Client::sendCommand);
       return random.nextInt(200) == 0
-          && injectEvent().getOwnership().getHighestEpoch(usedSlots) >= MIN_EPOCH;
+          && injectEvent().getOwnership().getHighestEpoch(usedSlots).moveNumber() >= MIN_EPOCH;
     });
     cluster.faultRate = 0;
     cluster.runUntil(() -> clients.stream().allMatch(Client::pollReply));

@@ -325,7 +325,7 @@ class SlotMoveTest {
     assertRefused(third.startMove(SLOTS, source), "group 2 does not own slots");
     assertRefused(
         cluster.awaitResult(callback -> source.mover.startMove(SLOTS, new GroupId(7), callback)),
-        "group 7 is unknown");
+        "group 7 was removed, or its add-groups has not finished");
     assertThat(cluster.groups).allMatch(group -> group.getOwnership().revision() == 0);
 
     target.availableBytes = 1L << 40;

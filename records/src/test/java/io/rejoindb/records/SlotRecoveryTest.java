@@ -1,29 +1,35 @@
 package io.rejoindb.records;
 
-import static io.rejoindb.records.SlotMoveTest.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.AssignmentPlan;
+import io.rejoindb.config.ballot.BallotCoordinator;
+import io.rejoindb.config.ballot.BallotGoal;
+import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.Workers;
 import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** Forced recoveries that undo steps of a move. */
+/** Forced recoveries that undo steps of a move, and the ballots after them. */
 class SlotRecoveryTest {
   private static final SlotSet SLOTS = SteppedCluster.getSlotOfTag("t");
+
+  private static final String UNCONFIRMED_ERROR = "NOTAPPLIED this group was recovered";
 
   private final SteppedCluster cluster =
       new SteppedCluster(3, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
@@ -31,6 +37,7 @@ class SlotRecoveryTest {
   private final Group target = cluster.groups.get(1);
   private final Group third = cluster.groups.get(2);
   private final int initialEntryCount;
+  private final int emptyEntryCount = target.replica.log.size();
 
   SlotRecoveryTest() {
     source.replica.start("SET {t} old", "SET {s} kept");
@@ -38,324 +45,327 @@ class SlotRecoveryTest {
   }
 
   @Test
-  void sourceThatLostAWholeMoveServesNothingUntilItHasYieldedTheSlots() {
-    source.moveSlots(SLOTS, target);
+  void sourceThatLostAWholeMoveServesNothingUntilABallotHasTakenItsSlots() {
+    moveAndOverwrite(target);
     target.moveSlots(SLOTS, third);
-    cluster.isHeld = message -> message.target().equals(third.id);
-    source.forceRecover(initialEntryCount);
-    assertThat(source.call("GET {t}")).contains("NOTAPPLIED this group was recovered");
-    source.replica.restartSession();
-    assertThat(source.call("SET {t} v")).contains("NOTAPPLIED this group was recovered");
-    assertRefused(source.claimSlots(SlotSet.EMPTY), "no leader of groups [2] answered");
 
-    cluster.isHeld = _ -> false;
-    assertThat(source.call("GET {t}")).endsWith("MOVED 2");
+    source.forceRecover(initialEntryCount);
+    assertThat(source.call("GET {t}")).contains(UNCONFIRMED_ERROR);
+    source.replica.restartSession();
+    assertThat(source.call("SET {s} v")).contains(UNCONFIRMED_ERROR);
+    cluster.assignSlots();
+
+    assertOnlyOwner(third, "new");
     assertThat(source.call("DBSIZE")).isEqualTo("1");
-    cluster.finishMoves();
     assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
     third.moveSlots(SLOTS, source);
+    assertOnlyOwner(source, "new");
   }
 
   @Test
-  void confirmationCancelsAReleaseThatTheTargetHasNotSeen() {
+  void ballotCancelsAReleaseThatTheTargetHasNotSeen() {
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
     source.forceRecover(source.replica.log.size() - 1);
-    assertThat(source.call("GET {t}")).isEqualTo("old");
 
-    cluster.isHeld = _ -> false;
-    cluster.finishMoves();
-    assertThat(target.getOwnership().assignments()).isEmpty();
+    cluster.assignSlots();
+
+    assertOnlyOwner(source, "old");
   }
 
   @Test
-  void releaseThatSurvivesTheRecoveryOfBothGroupsCompletes() {
+  void completeImportIsNewerThanASourceLogThatLacksItsFreeze() {
+    source.call("SET {t} new");
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
-    cluster.messages.clear();
-    cluster.isHeld = _ -> false;
+    source.forceRecover(initialEntryCount);
+
+    cluster.assignSlots();
+
+    assertOnlyOwner(target, "new");
+  }
+
+  @Test
+  void sourceThatHasAbortedIsNewerThanTheCompleteImport() {
+    UUID moveId =
+        cluster.startMoveAndHold(
+            SLOTS, request -> request instanceof MoveRequest.Copy copy && copy.freezeNumber() > 0);
+    target.mover.handleRequest(
+        cluster.messages.stream().filter(cluster.isHeld).findFirst().orElseThrow().request(),
+        _ -> {});
+    cluster.isHeld = _ -> true;
+    cluster.<RequestResult>awaitResult(callback -> source.mover.abortMove(moveId, callback));
+    source.call("SET {t} new");
+    assertThat(target.getOwnership().moves().getFirst().step()).isEqualTo(SlotMove.Step.READY);
+    source.forceRecover(source.replica.log.size());
+
+    cluster.assignSlots();
+
+    assertOnlyOwner(source, "new");
+  }
+
+  @Test
+  void releaseThatSurvivesTheRecoveryOfAllGroupsKeepsItsRows() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
     cluster.groups.forEach(group -> group.forceRecover(group.replica.log.size()));
 
-    assertThat(target.call("GET {t}")).isEqualTo("old");
-    assertThat(source.call("GET {t}")).endsWith("MOVED 1");
+    cluster.assignSlots();
+
+    assertOnlyOwner(source, "old");
   }
 
   @Test
-  void targetThatLostItsCopyAfterTheReleaseGetsItAgain() {
-    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
-    int importEntryCount = target.replica.log.size();
+  void sourceTakesBackSlotsWhoseTargetIsRebuiltBeforeItAcquiresThem() {
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
-    target.forceRecover(importEntryCount);
+    target.rebuildEmpty();
 
-    cluster.isHeld = _ -> false;
-    cluster.finishMoves();
-    assertThat(target.call("GET {t}")).isEqualTo("old");
+    assertThat(cluster.assignSlots().emptySlots().isEmpty()).isTrue();
+
+    assertOnlyOwner(source, "old");
+    assertThat(source.call("DBSIZE")).isEqualTo("2");
   }
 
   @Test
   void ofTwoRecoveredOwnersTheLaterOneKeepsTheSlots() {
-    source.moveSlots(SLOTS, target);
-    target.call("SET {t} new");
+    moveAndOverwrite(target);
     source.forceRecover(initialEntryCount);
     target.forceRecover(target.replica.log.size());
 
-    assertThat(source.call("GET {t}")).endsWith("MOVED 1");
-    assertThat(target.call("GET {t}")).isEqualTo("new");
+    cluster.assignSlots();
+
+    assertOnlyOwner(target, "new");
   }
 
   @Test
-  void targetThatLostItsAcquisitionKeepsTheRowsForAnAdoption() {
+  void targetThatLostItsAcquisitionServesItsCompleteImport() {
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
     int readyEntryCount = target.replica.log.size();
-    assertRefused(third.claimSlots(SLOTS), "has rows of slots");
-    assertRefused(source.claimSlots(SLOTS), "group 1 has rows of slots");
     cluster.isHeld = _ -> false;
     cluster.finishMoves();
-    assertRefused(third.claimSlots(SLOTS), "group 1 owns or claims slots");
-
     target.forceRecover(readyEntryCount);
-    cluster.runFor(Duration.ofSeconds(2));
-    assertThat(
-            SlotCoverage.compute(
-                    Map.of(source.id, source.getOwnership(), target.id, target.getOwnership()))
-                .orphaned())
-        .isEqualTo(SLOTS);
-    assertRefused(third.claimSlots(SLOTS), "group 1 has rows of slots");
-    assertThat(target.claimSlots(SLOTS).detail()).endsWith("with 1 keys");
-    assertThat(target.call("GET {t}")).isEqualTo("old");
+
+    cluster.assignSlots();
+
+    assertOnlyOwner(target, "old");
     assertThat(target.call("DBSIZE")).isEqualTo("1");
   }
 
   @Test
-  void readWaitsUntilTheConfirmationHasCommitted() {
-    source.moveSlots(SLOTS, target);
-    cluster.isHeld = _ -> true;
+  void incompleteImportIsDeletedAndItsSlotsStartEmpty() {
+    cluster.startMoveAndHold(
+        SLOTS, request -> request instanceof MoveRequest.Copy copy && copy.freezeNumber() > 0);
+    int importEntryCount = target.replica.log.size();
+    assertThat(target.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    target.forceRecover(importEntryCount);
+
+    assertThat(cluster.assignSlots().emptySlots()).isEqualTo(SLOTS);
+
+    assertThat(target.call("EXISTS {t}")).isEqualTo("0");
+    assertThat(target.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  void releasedRowsAreNewerThanThoseOfARecoveredEarlierOwner() {
+    moveAndOverwrite(target);
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Acquire;
+    target.startMove(SLOTS, source);
+    cluster.runUntil(() -> cluster.messages.stream().anyMatch(cluster.isHeld));
     source.forceRecover(initialEntryCount);
+
+    cluster.assignSlots();
+
+    assertOnlyOwner(target, "new");
+  }
+
+  @Test
+  void twoGroupsThatAreLostAtOnceGetTheirSlotsEmpty() {
+    moveAndOverwrite(target);
+    source.moveSlots(SteppedCluster.getSlotOfTag("s"), third);
+    target.rebuildEmpty();
+    third.rebuildEmpty();
+
+    AssignmentPlan plan = cluster.assignSlots();
+
+    assertThat(plan.getSlots(target.id)).isEqualTo(SLOTS);
+    assertThat(plan.getSlots(third.id)).isEqualTo(SteppedCluster.getSlotOfTag("s"));
+    assertThat(target.call("EXISTS {t}")).isEqualTo("0");
+  }
+
+  @Test
+  void oldVolumesOfARebuiltGroupTakeNoSlotsFromTheirLaterOwner() {
+    moveAndOverwrite(target);
+    List<DataEntry> oldEntries = List.copyOf(target.replica.log);
+    target.rebuildEmpty();
+    cluster.assignSlots();
+    target.moveSlots(SLOTS, third);
+    third.call("SET {t} newest");
+
+    target.forceRecover(oldEntries);
+    assertThat(target.call("GET {t}")).contains(UNCONFIRMED_ERROR);
+    cluster.assignSlots();
+
+    assertOnlyOwner(third, "newest");
+  }
+
+  @Test
+  void readWaitsUntilTheAssignmentHasCommitted() {
+    source.moveSlots(SLOTS, target);
+    source.forceRecover(initialEntryCount);
+    BallotCoordinator coordinator =
+        cluster.createCoordinator(BallotGoal.ofGroups(new GroupList(3, List.of())));
+    while (coordinator.getPhase() != BallotCoordinator.Phase.ASSIGN) {
+      cluster.groups.forEach(group -> cluster.deliverRequest(coordinator, group));
+    }
+    source.replica.heldPools.add(Workers.Pool.SHORT_READS);
+    source.mover.handleBallotRequest(coordinator.getRequests().get(source.id), _ -> {});
     source.replica.runUntilIdle();
     source.replica.isCommitHeld = true;
-    cluster.isHeld = _ -> false;
+    source.replica.heldPools.clear();
+    source.replica.runUntilIdle();
+
     SteppedConnection reader =
         new SteppedConnection(source.replica, new MemoryBudget(1 << 26)).send("DBSIZE");
     cluster.runFor(Duration.ofMillis(20));
-
     source.replica.isCommitHeld = false;
     cluster.runFor(Duration.ofMillis(20));
+
     assertThat(reader.getReplies()).containsExactly("1");
   }
 
   @Test
-  void mistakenClaimDuringAConfirmationTakesNoSlots() {
-    cluster.isHeld =
-        message ->
-            message.request() instanceof MoveRequest.Survey(var sender)
-                && sender.group().equals(third.id);
-    third.mover.claimSlots(SLOTS, List.of(), _ -> {});
-    source.forceRecover(initialEntryCount);
-    cluster.runFor(Duration.ofMillis(20));
-
-    cluster.isHeld = _ -> false;
-    assertThat(source.call("GET {t}")).isEqualTo("old");
-  }
-
-  @Test
-  void targetDropsAnIncompleteCopyWhoseMoveHasEnded() {
-    cluster.startMoveAndHold(SLOTS, MoveRequest.Copy.class::isInstance);
-    int importEntryCount = target.replica.log.size();
-    cluster.isHeld = _ -> false;
-    cluster.finishMoves();
-
-    target.forceRecover(importEntryCount);
-    cluster.runFor(Duration.ofSeconds(2));
-    assertThat(target.getOwnership().moves()).isEmpty();
-  }
-
-  @Test
-  void releasedRowsStayIfAnotherGroupHasAdoptedTheSlotsWithoutThem() {
-    int emptyEntryCount = target.replica.log.size();
-    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
-    target.forceRecover(emptyEntryCount);
-    cluster.isHeld = _ -> false;
-    cluster.runFor(Duration.ofSeconds(6));
-    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
-
-    cluster.isolateGroups(source);
-    assertThat(third.claimSlots(SLOTS, source.id).accepted()).isTrue();
-    cluster.isolateGroups();
-    cluster.runFor(Duration.ofSeconds(36));
-    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
-
-    deleteRetainedRows();
-    cluster.finishMoves();
-    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(1);
-  }
-
-  private void deleteRetainedRows() {
-    RequestResult result =
-        cluster.awaitResult(callback -> source.mover.resolveDisputes(List.of(), callback));
-    assertThat(result.detail()).contains("deletes its rows");
-  }
-
-  @Test
-  void targetRefusesADelayedImportOfSlotsThatTheSourceHasPartlyAdopted() {
-    SlotSet adoptedSlots = SteppedCluster.getSlotOfTag("s");
-    int emptyEntryCount = target.replica.log.size();
-    List<MoveRequest> imports = new ArrayList<>();
+  void duplicatesOfAMoveThatABallotHasEndedGiveNoSecondOwner() {
+    List<MoveRequest> requests = new ArrayList<>();
     cluster.startMoveAndHold(
-        SLOTS.union(adoptedSlots),
+        SLOTS,
         request -> {
-          if (request instanceof MoveRequest.Import) {
-            imports.add(request);
+          if (!(request instanceof MoveRequest.Survey) && !requests.contains(request)) {
+            requests.add(request);
           }
           return request instanceof MoveRequest.Acquire;
         });
+    List<MoveRequest> duplicates = List.copyOf(requests);
+    SlotMove export = source.getOwnership().moves().getFirst().withStep(SlotMove.Step.EXPORTING);
+    MoveReply outdatedReport =
+        new MoveReply.Report(
+            source.id, export.sourceHistory(), source.getOwnership().withMove(export));
     target.forceRecover(emptyEntryCount);
-    cluster.isHeld = _ -> false;
-    cluster.runFor(Duration.ofSeconds(1));
-    assertThat(source.claimSlots(adoptedSlots).accepted()).isTrue();
+    cluster.assignSlots();
+    cluster.isHeld = _ -> true;
 
-    MoveReply reply =
-        cluster.awaitResult(callback -> target.mover.handleRequest(imports.getLast(), callback));
-    assertThat(reply).isEqualTo(MoveReply.Status.UNAVAILABLE);
-    assertThat(target.getOwnership().moves()).isEmpty();
-    assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
-    assertThat(source.call("GET {t}")).isEqualTo("old");
-    assertThat(source.call("GET {s}")).isEqualTo("kept");
+    for (MoveRequest duplicate : duplicates) {
+      cluster.messages.clear();
+      target.mover.handleRequest(duplicate, _ -> {});
+      target.replica.runUntilIdle();
+      List.copyOf(cluster.messages).forEach(survey -> survey.callback().accept(outdatedReport));
+      target.replica.runUntilIdle();
+    }
+
+    assertOnlyOwner(source, "old");
   }
 
   @Test
-  void targetDropsAnImportOfSlotsThatTheSourceHasPartlyAdopted() {
-    SlotSet adoptedSlots = SteppedCluster.getSlotOfTag("s");
-    cluster.startMoveAndHold(SLOTS.union(adoptedSlots), MoveRequest.Acquire.class::isInstance);
-    cluster.messages.removeIf(cluster.isHeld);
-    cluster.isolateGroups(target);
-    assertThat(source.claimSlots(adoptedSlots, target.id).accepted()).isTrue();
-    assertThat(target.getOwnership().moves()).hasSize(1);
+  void moveWaitsUntilTheObserversHaveTheReleaseAndThenTheAcquisition() {
+    source.replica.heldSyncs = new ArrayList<>();
+    target.replica.heldSyncs = new ArrayList<>();
+    source.startMove(SLOTS, target);
 
-    cluster.isolateGroups();
-    cluster.runFor(Duration.ofSeconds(6));
-    assertThat(target.getOwnership().moves()).isEmpty();
-    assertThat(source.claimSlots(SLOTS).accepted()).isTrue();
-    assertThat(source.call("GET {t}")).isEqualTo("old");
-    assertThat(source.call("GET {s}")).isEqualTo("kept");
-  }
-
-  @Test
-  void delayedCopyDoesNotOverwriteSlotsThatTheTargetHasPartlyAdopted() {
-    List<MoveRequest> copies = new ArrayList<>();
-    SlotSet remainingSlots = SteppedCluster.getSlotOfTag("s");
-    cluster.startMoveAndHold(
-        SLOTS.union(remainingSlots),
-        request -> {
-          if (request instanceof MoveRequest.Copy) {
-            copies.add(request);
-          }
-          return request instanceof MoveRequest.Acquire;
-        });
-    int readyEntryCount = target.replica.log.size();
-    cluster.isHeld = _ -> false;
-    cluster.finishMoves();
-    target.forceRecover(readyEntryCount);
-    cluster.runFor(Duration.ofSeconds(1));
-    assertThat(target.claimSlots(SLOTS).accepted()).isTrue();
-    target.call("SET {t} new");
-
-    target.mover.handleRequest(copies.getFirst(), _ -> {});
-    assertTargetKeepsAdoptedAndRemainingRows(remainingSlots);
-    cluster.finishMoves();
-  }
-
-  @Test
-  void recoveredSourceDoesNotOverwriteSlotsThatTheTargetHasPartlyAdopted() {
-    SlotSet remainingSlots = SteppedCluster.getSlotOfTag("s");
-    cluster.startMoveAndHold(SLOTS.union(remainingSlots), MoveRequest.Acquire.class::isInstance);
-    cluster.isHeld = message -> !message.target().equals(third.id);
-    assertThat(target.claimSlots(SLOTS, source.id).accepted()).isTrue();
-    target.call("SET {t} new");
-
-    source.forceRecover(source.replica.log.size());
-    cluster.isHeld = _ -> false;
-    assertTargetKeepsAdoptedAndRemainingRows(remainingSlots);
-    // The target has adopted its copy without the source's proof that it is complete.
-    deleteRetainedRows();
-    cluster.finishMoves();
-  }
-
-  private void assertTargetKeepsAdoptedAndRemainingRows(SlotSet remainingSlots) {
     cluster.runFor(Duration.ofSeconds(2));
-    assertThat(target.call("GET {t}")).isEqualTo("new");
-    assertThat(target.claimSlots(remainingSlots).detail()).endsWith("with 1 keys");
-    assertThat(target.call("GET {s}")).isEqualTo("kept");
+    assertThat(source.getOwnership().getOwnedSlots().intersects(SLOTS)).isFalse();
+    assertThat(target.getOwnership().getOwnedSlots().isEmpty()).isTrue();
+
+    source.replica.releaseSyncs();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(target.call("GET {t}")).isEqualTo("old");
+    assertThat(source.replica.countRows(RowFamily.RECORD)).isEqualTo(2);
+
+    target.replica.releaseSyncs();
+    assertOnlyOwner(target, "old");
+  }
+
+  @Test
+  void restoredOwnerKeepsSlotsThatMovedTwiceDuringTheBackup() {
+    cluster.isHeld = message -> message.request() instanceof MoveRequest.Copy;
+    source.startMove(SLOTS, third);
+    int exportEntryCount = source.replica.log.size();
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    third.moveSlots(SLOTS, target);
+
+    source.restoreBackup(exportEntryCount);
+    target.restoreBackup(emptyEntryCount);
+    third.restoreBackup(third.replica.log.size());
+
+    assertOnlyOwner(source, "old");
+    assertThat(third.getOwnership().assignments()).isEmpty();
+    cluster.assignSlots();
+    source.moveSlots(SLOTS, third);
   }
 
   @Test
   void versionsExceedThoseThatALostImportHadRaised() {
     third.forceRecover(third.replica.log.size());
     third.forceRecover(third.replica.log.size());
-    third.call("DBSIZE");
+    cluster.assignSlots();
     source.moveSlots(SLOTS, third);
-    source.moveSlots(SteppedCluster.getSlotOfTag("s"), target);
     int entryCount = target.replica.log.size();
     third.moveSlots(SLOTS, target);
-    target.call("SET {s} lost");
-    long lostVersion = Long.parseLong(target.call("RJ.VERSION {s}"));
+    long lostVersion = writeAndGetVersion(target);
 
     target.forceRecover(entryCount);
-    target.call("SET {s} new");
-    assertThat(Long.parseLong(target.call("RJ.VERSION {s}"))).isGreaterThan(lostVersion);
+    cluster.assignSlots();
+
+    assertThat(writeAndGetVersion(target)).isGreaterThan(lostVersion);
   }
 
   @Test
-  void mistakenClaimFailsIfTheSlotsPassThroughItsGroupDuringTheSurvey() {
-    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
-    List<SteppedCluster.Message> surveys = new ArrayList<>();
-    IntFunction<Predicate<SteppedCluster.Message>> createRoundFilter =
-        roundIndex ->
-            message -> {
-              if (message.target().equals(source.id) && !surveys.contains(message)) {
-                surveys.add(message);
-              }
-              return surveys.indexOf(message) == roundIndex;
-            };
-    cluster.isHeld = cluster.isHeld.or(createRoundFilter.apply(1));
-    List<RequestResult> results = new ArrayList<>();
-    target.mover.claimSlots(SLOTS, List.of(), results::add);
-    cluster.runFor(Duration.ofMillis(10));
-    cluster.isHeld = createRoundFilter.apply(1);
-    cluster.finishMoves();
-    // The third group answers the last round before it receives the slots.
-    cluster.isHeld = createRoundFilter.apply(2);
-    cluster.runFor(Duration.ofMillis(10));
-    target.moveSlots(SLOTS, third);
-
-    cluster.isHeld = _ -> false;
-    cluster.runUntil(() -> !results.isEmpty());
-    assertRefused(results.getFirst(), "owns or is moving some of slots");
-  }
-
-  @Test
-  void twoGroupsCannotAdoptTheSameSlots() {
-    int emptyEntryCount = target.replica.log.size();
+  void versionsExceedThoseOfALostOwnerThatAloneHadItsAssignment() {
     source.moveSlots(SLOTS, target);
-    target.forceRecover(emptyEntryCount);
-    cluster.finishMoves();
+    for (int count = 0; count < 4; count++) {
+      target.forceRecover(target.replica.log.size());
+    }
+    BallotCoordinator coordinator =
+        cluster.createCoordinator(BallotGoal.ofGroups(new GroupList(3, List.of())));
+    while (coordinator.getPhase() != BallotCoordinator.Phase.ASSIGN) {
+      cluster.groups.forEach(group -> cluster.deliverRequest(coordinator, group));
+    }
+    cluster.deliverRequest(coordinator, target);
+    long lostVersion = writeAndGetVersion(target);
 
-    List<RequestResult> results = new ArrayList<>();
-    Stream.of(source, third)
-        .forEach(group -> group.mover.claimSlots(SLOTS, List.of(), results::add));
-    cluster.runUntil(() -> results.size() == 2);
-    assertThat(results).filteredOn(RequestResult::accepted).hasSizeLessThan(2);
+    // The version range of the new history follows from its epoch, which is made the lowest here.
+    target.replica.history = History.createInitial(HistoryId.draw(cluster.random));
+    target.rebuildEmpty();
+    cluster.assignSlots();
+
+    assertThat(writeAndGetVersion(target)).isGreaterThan(lostVersion);
   }
 
   @Test
-  void administratorConfirmsWithoutALostGroupAndAdoptsItsSlots() {
-    source.moveSlots(SLOTS, target);
-    target.call("SET {t} new");
-    long lostVersion = Long.parseLong(target.call("RJ.VERSION {t}"));
-    cluster.isHeld = message -> message.target().equals(target.id);
+  void manyBallotsKeepVersionsExactInADouble() {
+    for (int count = 0; count < 1_000; count++) {
+      cluster.assignSlots();
+    }
     source.forceRecover(source.replica.log.size());
+    cluster.assignSlots();
 
-    assertThat(source.claimSlots(SlotSet.EMPTY, target.id).accepted()).isTrue();
-    assertThat(source.call("GET {s}")).isEqualTo("kept");
-    assertThat(third.claimSlots(SLOTS, target.id).detail()).endsWith("with 0 keys");
-    third.call("SET {t} again");
-    assertThat(Long.parseLong(third.call("RJ.VERSION {t}"))).isGreaterThan(lostVersion);
+    assertThat(writeAndGetVersion(source)).isBetween(1L << 46, 1L << 53);
+  }
+
+  private void moveAndOverwrite(Group owner) {
+    source.moveSlots(SLOTS, owner);
+    owner.call("SET {t} new");
+  }
+
+  private void assertOnlyOwner(Group owner, String expectedValue) {
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+    assertThat(owner.call("GET {t}")).isEqualTo(expectedValue);
+    assertThat(cluster.groups)
+        .filteredOn(group -> group.getOwnership().getOwnedSlots().intersects(SLOTS))
+        .containsExactly(owner);
+  }
+
+  private static long writeAndGetVersion(Group group) {
+    group.call("SET {t} written");
+    return Long.parseLong(group.call("RJ.VERSION {t}"));
   }
 }

@@ -2,14 +2,18 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.GroupSettings;
-import io.rejoindb.config.SlotAssignment;
-import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.AssignmentPlan;
+import io.rejoindb.config.ballot.BallotCoordinator;
+import io.rejoindb.config.ballot.BallotGoal;
+import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
@@ -18,6 +22,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.moves.BallotReply;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.MoveReply;
@@ -36,9 +41,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -47,7 +50,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Groups of one {@link SteppedReplica} each, and the messages between them. Group 0 starts with all
@@ -64,8 +66,6 @@ final class SteppedCluster {
    */
   double faultRate;
 
-  private final Map<GroupId, List<SlotClaim>> hintsByGroup = new TreeMap<>();
-  private final Map<GroupId, List<SlotClaim>> releaseHintsByGroup = new TreeMap<>();
   private final long maxLoopWorkBytes;
   private final List<Message> duplicates = new ArrayList<>();
 
@@ -77,13 +77,6 @@ final class SteppedCluster {
     SteppedReplica replica;
     SlotMover mover;
     long availableBytes = 1L << 40;
-    final List<GroupId> removedGroups = new ArrayList<>();
-
-    /** The limit in an outdated configuration, or 0 for the current one. */
-    int configuredGroupIdLimit;
-
-    /** Whether gossip delivers other groups' release hints to this group. */
-    boolean receivesReleaseHints = true;
 
     Group(int number) {
       id = new GroupId(number);
@@ -114,11 +107,25 @@ final class SteppedCluster {
       startHistory(entryCount, replica.history);
     }
 
+    /** Starts a new history without any entry, as {@code force-recover --empty} does. */
+    void rebuildEmpty() {
+      forceRecover(0);
+    }
+
+    /** Starts a new history from {@code entries}, which may be those of any earlier one. */
+    void forceRecover(List<DataEntry> entries) {
+      startHistory(entries, replica.history.createSuccessor(HistoryId.draw(random)));
+    }
+
     private void startHistory(int entryCount, History history) {
+      startHistory(replica.log.subList(0, entryCount), history);
+    }
+
+    private void startHistory(List<DataEntry> entries, History history) {
       SteppedReplica lost = replica;
       startReplica(GroupFormat.LATEST);
       replica.service.stopServing();
-      replica.log.addAll(lost.log.subList(0, entryCount));
+      replica.log.addAll(entries);
       replica.history = history;
       replica.loop.advanceTime(Duration.ofNanos(lost.loop.getNanos()));
       replica.restartSession();
@@ -141,10 +148,6 @@ final class SteppedCluster {
       assertThat(target.getOwnership().getOwnedSlots().containsAll(slots)).isTrue();
     }
 
-    RequestResult claimSlots(SlotSet slots, GroupId... lostGroups) {
-      return awaitResult(callback -> mover.claimSlots(slots, List.of(lostGroups), callback));
-    }
-
     /** Returns the reply to {@code command}, and lets time pass until there is one. */
     String call(String command) {
       SteppedConnection connection = replica.connect().send(command);
@@ -161,51 +164,6 @@ final class SteppedCluster {
               reply ->
                   callback.accept(
                       copyMessage(reply, MoveCodec::writeReply, MoveCodec::readReply))));
-    }
-
-    @Override
-    public int getGroupIdLimit() {
-      return configuredGroupIdLimit > 0 ? configuredGroupIdLimit : groups.size();
-    }
-
-    @Override
-    public void raiseGroupIdLimit(int limit) {
-      configuredGroupIdLimit = Math.max(getGroupIdLimit(), limit);
-    }
-
-    @Override
-    public boolean isRemoved(GroupId group) {
-      return removedGroups.contains(group);
-    }
-
-    @Override
-    public List<SlotClaim> listOwnerHints() {
-      return hintsByGroup.values().stream().flatMap(List::stream).toList();
-    }
-
-    @Override
-    public List<SlotClaim> listReleaseHints() {
-      return receivesReleaseHints
-          ? releaseHintsByGroup.values().stream().flatMap(List::stream).toList()
-          : List.of();
-    }
-
-    /** Spreads the owned and released ranges as gossip would. They stay until the next call. */
-    void publishHints() {
-      releaseHintsByGroup.put(
-          id,
-          getOwnership().assignments().stream()
-              .filter(assignment -> !assignment.isOwned())
-              .filter(assignment -> SlotAssignment.getGeneration(assignment.epoch()) > 0)
-              .map(assignment -> new SlotClaim(assignment.slots(), id, assignment.epoch()))
-              .toList());
-      hintsByGroup.put(
-          id,
-          getOwnership().assignments().stream()
-              .filter(assignment -> assignment.isOwned() && assignment.epoch() > 0)
-              .map(assignment -> new SlotClaim(assignment.slots(), id, assignment.epoch()))
-              .toList());
-      groups.forEach(group -> group.mover.onHintsChanged());
     }
 
     @Override
@@ -233,6 +191,48 @@ final class SteppedCluster {
     random = new Random(seed);
     this.maxLoopWorkBytes = maxLoopWorkBytes;
     IntStream.range(0, groupCount).forEach(number -> groups.add(new Group(number)));
+    assignSlots();
+  }
+
+  /** Adds a group that no log lists yet. */
+  Group addGroup() {
+    groups.add(new Group(groups.size()));
+    return groups.getLast();
+  }
+
+  /** Runs a whole ballot in all groups. */
+  AssignmentPlan assignSlots() {
+    BallotCoordinator.Outcome outcome =
+        finishBallot(
+            createCoordinator(BallotGoal.ofGroups(new GroupList(groups.size(), List.of()))));
+    assertThat(outcome).isInstanceOf(BallotCoordinator.Outcome.Assigned.class);
+    return ((BallotCoordinator.Outcome.Assigned) outcome).plan();
+  }
+
+  BallotCoordinator createCoordinator(BallotGoal goal) {
+    return new BallotCoordinator(goal, new UUID(random.nextLong(), random.nextLong()));
+  }
+
+  BallotCoordinator.Outcome finishBallot(BallotCoordinator coordinator) {
+    runUntil(() -> {
+      groups.forEach(group -> deliverRequest(coordinator, group));
+      return coordinator.findOutcome() != null;
+    });
+    return coordinator.findOutcome();
+  }
+
+  /**
+   * Passes the open request of {@code coordinator} to {@code group}, if it has one, and the report
+   * back.
+   */
+  void deliverRequest(BallotCoordinator coordinator, Group group) {
+    BallotRequest request = coordinator.getRequests().get(group.id);
+    if (request != null
+        && this.<BallotReply>awaitResult(
+                callback -> group.mover.handleBallotRequest(request, callback))
+            instanceof BallotReply.Reported(var report)) {
+      coordinator.handleReport(group.id, request, report);
+    }
   }
 
   static SlotSet getSlotOfTag(String tag) {
@@ -254,16 +254,6 @@ final class SteppedCluster {
     runUntil(() -> messages.stream().anyMatch(isHeld));
     groups.forEach(group -> group.replica.runUntilIdle());
     return moveId;
-  }
-
-  /** Makes {@code silentGroups} the only ones that send and receive no requests. */
-  void isolateGroups(Group... silentGroups) {
-    List<GroupId> ids = Stream.of(silentGroups).map(group -> group.id).toList();
-    isHeld =
-        message ->
-            ids.contains(message.target)
-                || (message.request instanceof MoveRequest.Survey(var sender)
-                    && ids.contains(sender.group()));
   }
 
   ChangeBatch readBatch(Group group, String cursor) {

@@ -38,6 +38,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The request path on one thread and a store in memory. A seed decides the order of its loop's
@@ -75,6 +76,9 @@ final class SteppedReplica implements ServingPort, Workers {
   boolean isCommitHeld;
   boolean isApplyHeld;
   boolean isCpuSaturated;
+
+  /** While it is not null, it collects the syncs that the observers have not answered. */
+  @Nullable List<Runnable> heldSyncs;
 
   /** Whether the session lasts although no quorum confirms it. */
   boolean isDeposed;
@@ -255,6 +259,28 @@ final class SteppedReplica implements ServingPort, Workers {
     } else {
       callback.onRejected();
     }
+  }
+
+  @Override
+  public void syncCommitPosition(ServingSession session, ReadCallback callback) {
+    if (heldSyncs == null) {
+      confirmRead(session, callback);
+    } else {
+      heldSyncs.add(() -> confirmRead(session, callback));
+    }
+  }
+
+  /** Applies the committed entries, and takes no other step. */
+  void applyLog() {
+    while (store.getAppliedIndex().value() < log.size()) {
+      applyEntry();
+    }
+  }
+
+  void releaseSyncs() {
+    List<Runnable> syncs = heldSyncs;
+    heldSyncs = null;
+    syncs.forEach(Runnable::run);
   }
 
   @Override

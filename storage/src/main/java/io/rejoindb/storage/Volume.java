@@ -46,7 +46,6 @@ public final class Volume implements ImageProvider, Closeable {
   private final FileVerifier verifier;
   private final ImageInstaller installer;
   private final DataRepair repair;
-  private final LogFormatScanner formatScanner = new LogFormatScanner();
 
   private Volume(SharedVolumeState shared) {
     this.shared = shared;
@@ -168,14 +167,6 @@ public final class Volume implements ImageProvider, Closeable {
   public boolean hasOnlyEarlierFormats() {
     return !root.getFormat().isAtLeast(GroupFormat.EARLIEST_WRITTEN)
         && getLogSummary().lastPosition().isAfter(LogPosition.ZERO);
-  }
-
-  /** Calls {@link LogFormatScanner#scanFormat} for the unapplied entries, on any thread. */
-  public @Nullable GroupFormat scanUnappliedFormat() throws IOException {
-    try (Closeable _ = shared.lockForReading()) {
-      return formatScanner.scanFormat(
-          shared.getLog(), shared.getStore().getAppliedState().position(), stores);
-    }
   }
 
   /**

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.GenerationId;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.CorruptDataException;
@@ -108,17 +107,6 @@ class RecoverySourceTest {
     assertThat(subject.readFrom(1)).isEqualTo(ENTRIES);
     assertThat(subject.volume.getRepair().readCorruptLog()).isNull();
     assertThat(directory.resolve("data-1/set-aside-store")).isNotEmptyDirectory();
-  }
-
-  @Test
-  void reportsTheFormatOfUnappliedEntriesUntilTheyAreReplaced() throws IOException {
-    subject.stores.entryFormat = GroupFormat.LATEST;
-    subject.volume.appendEntries(createEntries(1, 31, 31, 100));
-    assertThat(subject.volume.scanUnappliedFormat()).isEqualTo(GroupFormat.LATEST);
-
-    subject.stores.entryFormat = GroupFormat.INITIAL;
-    subject.volume.appendEntries(createEntries(2, 31, 31, 100));
-    assertThat(subject.volume.scanUnappliedFormat()).isEqualTo(GroupFormat.INITIAL);
   }
 
   @ParameterizedTest

@@ -68,15 +68,14 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   /**
-   * Reads the watermarks and claims on {@code disk}, a volume of this cluster, and returns the
-   * member names that it has stored. It precedes {@link #start}, so that no coordinator gets an
-   * empty answer while the volume is being opened. It blocks, and writes nothing.
+   * Reads the watermarks on {@code disk}, a volume of this cluster, and returns the member names
+   * that it has stored. It precedes {@link #start}, so that no coordinator gets an empty answer
+   * while the volume is being opened. It blocks, and writes nothing.
    */
   public List<MemberName> readVolume(Disk disk) {
     List<GroupWatermark> stored = new WatermarkFile(disk, dimensions.groupCount()).read();
     coreLoop.execute(() -> agent.getWatermarkStore().addStored(stored));
-    List<StoredClaims> claims = StoredClaimsFile.readEntries(disk);
-    coreLoop.execute(() -> agent.mergeStoredClaims(claims));
+
     return MemberNameStore.readNames(disk);
   }
 
@@ -91,7 +90,7 @@ public final class Gossip implements OutsideWatermarks {
             stored ->
                 agent.getWatermarkStore().attachFile(file, stored, blockingExecutor, coreLoop),
             coreLoop);
-    coreLoop.execute(() -> agent.attachClaimsFile(new StoredClaimsFile(disk, blockingExecutor)));
+
     CompletableFuture.supplyAsync(() -> MemberNameStore.readNames(disk), blockingExecutor)
         .thenAcceptAsync(
             names -> agent.getMemberNameStore().attachDisk(disk, names, blockingExecutor),
@@ -153,7 +152,6 @@ public final class Gossip implements OutsideWatermarks {
             _ ->
                 CompletableFuture.allOf(
                     agent.getWatermarkStore().saveChanges(),
-                    agent.saveStoredClaims(),
                     agent.getMemberNameStore().saveChanges()),
             coreLoop);
   }

@@ -18,7 +18,6 @@ import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -57,7 +56,6 @@ public final class GossipAgent implements OutsideWatermarks {
   private List<OutboundLink> outboundLinks = List.of();
   private List<Neighbors.Position> neighbors = List.of();
   private @Nullable ClusterLayout neighborLayout;
-  private @Nullable StoredClaimsFile claimsFile;
   private long tickCount;
 
   private boolean isClosed;
@@ -159,26 +157,6 @@ public final class GossipAgent implements OutsideWatermarks {
     return memberNameStore;
   }
 
-  void mergeStoredClaims(List<StoredClaims> entries) {
-    entries.forEach(flood::mergeStoredClaims);
-  }
-
-  void attachClaimsFile(StoredClaimsFile file) {
-    claimsFile = file;
-  }
-
-  CompletableFuture<?> saveStoredClaims() {
-    return claimsFile == null
-        ? CompletableFuture.allOf()
-        : claimsFile.saveEntries(topology.listStoredClaims());
-  }
-
-  private void saveStoredClaimsIfIdle() {
-    if (claimsFile != null && !claimsFile.isSaving()) {
-      saveStoredClaims();
-    }
-  }
-
   private void openLink(GossipLink link) {
     acceptLink(link);
     flood.addLink(link);
@@ -193,14 +171,11 @@ public final class GossipAgent implements OutsideWatermarks {
     switch (message) {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
-      case Claims(var entry) -> flood.mergeStoredClaims(entry);
+      case Claims _ -> {}
       case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
-    }
-    if (message instanceof Views || message instanceof Claims) {
-      saveStoredClaimsIfIdle();
     }
   }
 
@@ -243,7 +218,7 @@ public final class GossipAgent implements OutsideWatermarks {
     updateNeighbors();
 
     memberNameStore.saveChanges();
-    saveStoredClaimsIfIdle();
+
     topology.getGossipContact().recordTick(host.getNanos());
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
@@ -277,14 +252,12 @@ public final class GossipAgent implements OutsideWatermarks {
             .flatMap(this::findMemberAddress)
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
-    List<SlotClaim> claims = topology.listClaimsToPublish();
-    // After a rollback, only a version above that of the stored claims replaces them.
-    long highestVersion = topology.getHighestVersion(topology.getOwnGroup());
+    List<SlotClaim> claims = topology.getOwnClaims();
     if (known == null
-        || known.version() < highestVersion
         || !known.claims().equals(claims)
         || !known.hasContents(status.term(), topology.getSelf(), members)) {
-      long version = GroupView.computeNextVersion(highestVersion, status.term());
+      long version =
+          GroupView.computeNextVersion(known == null ? 0 : known.version(), status.term());
       int id = random.nextInt(1, Integer.MAX_VALUE);
       flood.mergeView(
           new GroupView(

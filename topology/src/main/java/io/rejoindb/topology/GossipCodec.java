@@ -1,6 +1,7 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
@@ -85,15 +86,11 @@ public final class GossipCodec {
         new Watermark(ValueCodec.readHistoryId(in), in.readInt(), ValueCodec.readPosition(in)));
   }
 
-  static void writeStoredClaims(Encoder out, StoredClaims entry) {
-    ValueCodec.writeGroupId(out, entry.group());
-    out.writeLong(entry.version());
-    out.writeList(entry.claims(), GossipCodec::writeClaim);
-  }
-
-  static StoredClaims readStoredClaims(Decoder in) {
-    return new StoredClaims(
-        ValueCodec.readGroupId(in), in.readLong(), in.readList(GossipCodec::readClaim));
+  private static Claims skipClaims(Decoder in) {
+    var _ = ValueCodec.readGroupId(in);
+    var _ = in.readLong();
+    var _ = in.readList(GossipCodec::readClaim);
+    return new Claims();
   }
 
   private static void writeMessage(Encoder out, GossipMessage message, PeerProtocol protocol) {
@@ -110,10 +107,7 @@ public final class GossipCodec {
         out.writeByte(VIEWS);
         out.writeList(views, (_, view) -> writeView(out, view, hasClaims));
       }
-      case Claims(var entry) -> {
-        out.writeByte(STORED_CLAIMS);
-        writeStoredClaims(out, entry);
-      }
+      case Claims _ -> throw new IllegalArgumentException("only peer protocol 3 sends " + message);
       case Watermarks(var watermarks) when protocol.isAtLeast(PeerProtocol.V4) -> {
         out.writeByte(WATERMARKS_WITH_LINEAGE);
         out.writeList(watermarks, GossipCodec::writeWatermark);
@@ -143,7 +137,7 @@ public final class GossipCodec {
       case DIGEST ->
           new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
       case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
-      case STORED_CLAIMS -> new Claims(readStoredClaims(in));
+      case STORED_CLAIMS -> skipClaims(in);
       case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermarkWithoutLineage));
       case WATERMARKS_WITH_LINEAGE -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_SYNC -> new WatermarkSync(readWatermark(in));
@@ -179,12 +173,14 @@ public final class GossipCodec {
     out.writeInt(claim.slots().first());
     out.writeInt(claim.slots().last());
     ValueCodec.writeGroupId(out, claim.owner());
-    out.writeLong(claim.epoch());
+    out.writeLong(claim.epoch().toLong());
   }
 
   private static SlotClaim readClaim(Decoder in) {
     return new SlotClaim(
-        new SlotRange(in.readInt(), in.readInt()), ValueCodec.readGroupId(in), in.readLong());
+        new SlotRange(in.readInt(), in.readInt()),
+        ValueCodec.readGroupId(in),
+        SlotEpoch.fromLong(in.readLong()));
   }
 
   private static void writeMember(Encoder out, MemberAddress member) {

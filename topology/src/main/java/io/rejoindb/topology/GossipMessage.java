@@ -19,8 +19,8 @@ public sealed interface GossipMessage {
   /** Views to merge. */
   record Views(List<GroupView> views) implements GossipMessage {}
 
-  /** The stored claims of one group. */
-  record Claims(StoredClaims entry) implements GossipMessage {}
+  /** A statement of peer protocol 3 about claimed slots, which is ignored. */
+  record Claims() implements GossipMessage {}
 
   /** Watermarks to keep, or the answer to a {@link WatermarkRequest}. */
   record Watermarks(List<GroupWatermark> watermarks) implements GossipMessage {}

@@ -47,11 +47,6 @@ public record GroupView(
     return Math.max(knownVersion + 1, term.value() * VERSIONS_PER_TERM);
   }
 
-  /** Returns the claims for the ranges that the group owns. */
-  public List<SlotClaim> listOwnedClaims() {
-    return claims.stream().filter(claim -> claim.owner().equals(group)).toList();
-  }
-
   /** Ties break by id, so that all processes converge and the leader sees what they hold. */
   boolean isNewerThan(GroupView other) {
     return version != other.version ? version > other.version : id > other.id;

@@ -3,6 +3,7 @@ package io.rejoindb.topology;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMap;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
@@ -18,12 +19,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +39,9 @@ public final class Topology {
 
   private final GossipContact gossipContact = new GossipContact();
   private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
-  private final Map<GroupId, StoredClaims> storedClaimsByGroup = new ConcurrentSkipListMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
 
-  private final List<Runnable> claimListeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger learnedGroupIdLimit = new AtomicInteger();
 
   private volatile ClusterLayout layout;
@@ -54,7 +51,6 @@ public final class Topology {
 
   private volatile SlotOwnership ownership;
   private volatile List<SlotClaim> ownClaims = List.of();
-  private volatile BooleanSupplier hasCurrentOwnership = () -> true;
 
   /** Null after a claim has changed. Written under this object's lock. */
   private volatile @Nullable SlotMap slotMap;
@@ -93,10 +89,9 @@ public final class Topology {
   public void refreshConfiguration(ClusterLayout newLayout) {
     layout = newLayout;
     revision.incrementAndGet();
-    claimListeners.forEach(Runnable::run);
   }
 
-  /** Returns one more than the highest group id that the layout, gossip or a command has named. */
+  /** Returns one more than the highest group id that the layout or gossip has named. */
   public int getGroupIdLimit() {
     return Math.max(learnedGroupIdLimit.get(), Math.max(layout.getGroupIdLimit(), views.length()));
   }
@@ -104,11 +99,6 @@ public final class Topology {
   /** Records that the group ids below {@code limit} were assigned. Any thread may call it. */
   public void raiseGroupIdLimit(int limit) {
     learnedGroupIdLimit.accumulateAndGet(Math.min(limit, ClusterLayout.SLOT_COUNT), Math::max);
-  }
-
-  /** Runs {@code listener} after each change of a view's claims or of the layout, on any thread. */
-  public void addClaimListener(Runnable listener) {
-    claimListeners.add(listener);
   }
 
   /**
@@ -156,26 +146,13 @@ public final class Topology {
     return ownClaims;
   }
 
-  /** Sets the check of whether this leader has applied the entries of all earlier leaders. */
-  public void setCurrentOwnershipCheck(BooleanSupplier check) {
-    hasCurrentOwnership = check;
-  }
-
-  /** Includes the group's stored claims until the applied ownership is current and confirmed. */
-  synchronized List<SlotClaim> listClaimsToPublish() {
-    StoredClaims stored = storedClaimsByGroup.get(ownGroup);
-    if (stored == null || (hasCurrentOwnership.getAsBoolean() && !ownership.needsConfirmation())) {
-      return ownClaims;
-    }
-    return Stream.concat(ownClaims.stream(), stored.claims().stream()).distinct().toList();
-  }
-
   /** Takes the ownership that this replica has applied. Any thread may call it. */
   public synchronized void setOwnership(SlotOwnership applied) {
     ownership = applied;
     List<SlotClaim> claims =
         applied.assignments().stream()
-            .filter(assignment -> assignment.epoch() > 0 && !applied.needsConfirmation())
+            .filter(assignment ->
+                assignment.epoch().isAfter(SlotEpoch.INITIAL) && !applied.needsConfirmation())
             .map(assignment ->
                 new SlotClaim(
                     assignment.slots(),
@@ -390,77 +367,16 @@ public final class Topology {
       getViews().forEach(known -> grown.set(known.group().value(), known));
       views = grown;
     }
-    // Stored first, so that a released range is a release hint before it stops being an owner hint.
-    boolean hasStoredClaimsChanged = updateStoredClaims(view);
+
     views.set(view.group().value(), view);
-    if (hasStoredClaimsChanged
-        || !view.claims().equals(current == null ? List.of() : current.claims())) {
+    if (!view.claims().equals(current == null ? List.of() : current.claims())) {
       invalidateSlotMap();
-      claimListeners.forEach(Runnable::run);
     }
     revision.incrementAndGet();
     if (view.group().equals(ownGroup)) {
       updateOwnLeader();
     }
     return true;
-  }
-
-  /** Stores the claims of {@code view} unless it is outdated, and returns whether they changed. */
-  private boolean updateStoredClaims(GroupView view) {
-    StoredClaims current = storedClaimsByGroup.get(view.group());
-    StoredClaims published = StoredClaims.ofView(view);
-    if (current == null ? published.claims().isEmpty() : view.version() < current.version()) {
-      return false;
-    }
-    storedClaimsByGroup.put(view.group(), published);
-    return current == null || !published.claims().equals(current.claims());
-  }
-
-  /** Returns whether the group of {@code entry} has no view, or one with a lower version. */
-  boolean isNewerThanView(StoredClaims entry) {
-    GroupView view = findView(entry.group());
-    return view == null || view.version() < entry.version();
-  }
-
-  /** Returns the highest version of the view and the stored claims of {@code group}, or else 0. */
-  long getHighestVersion(GroupId group) {
-    GroupView view = findView(group);
-    StoredClaims entry = storedClaimsByGroup.get(group);
-    return Math.max(view == null ? 0 : view.version(), entry == null ? 0 : entry.version());
-  }
-
-  /** Stores {@code entry} if it has its group's highest version, and returns whether it did. */
-  boolean mergeStoredClaims(StoredClaims entry) {
-    if (entry.version() <= getHighestVersion(entry.group())) {
-      return false;
-    }
-    storedClaimsByGroup.put(entry.group(), entry);
-    claimListeners.forEach(Runnable::run);
-    return true;
-  }
-
-  List<StoredClaims> listStoredClaims() {
-    return List.copyOf(storedClaimsByGroup.values());
-  }
-
-  /** Returns the ranges that each group owns by its view, and by newer stored claims. */
-  public List<SlotClaim> listOwnerHints() {
-    // The views are read last, so that a concurrent merge cannot hide a group from both passes.
-    List<SlotClaim> hints = new ArrayList<>();
-    for (StoredClaims entry : storedClaimsByGroup.values()) {
-      if (isNewerThanView(entry)) {
-        hints.addAll(entry.listOwnedClaims());
-      }
-    }
-    getViews().forEach(view -> hints.addAll(view.listOwnedClaims()));
-    return hints;
-  }
-
-  /** Returns the {@link StoredClaims#listReleaseHints} of all groups. */
-  public List<SlotClaim> listReleaseHints() {
-    return storedClaimsByGroup.values().stream()
-        .flatMap(entry -> entry.listReleaseHints().stream())
-        .toList();
   }
 
   private void updateOwnLeader() {

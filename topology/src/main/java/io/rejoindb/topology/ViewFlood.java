@@ -2,7 +2,6 @@ package io.rejoindb.topology;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
 import io.rejoindb.topology.GossipMessage.Views;
 import java.time.Duration;
@@ -12,8 +11,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Passes each view on over every link whose other end is not known to hold it. A slow link is sent
@@ -35,9 +32,6 @@ final class ViewFlood {
 
     /** The groups whose view the other end may lack. */
     final BitSet pendingGroups = new BitSet();
-
-    /** The stored claims that the other end may lack. */
-    final NavigableMap<GroupId, StoredClaims> pendingClaims = new TreeMap<>();
 
     RemoteState(int[] viewIds) {
       this.viewIds = viewIds;
@@ -84,7 +78,7 @@ final class ViewFlood {
     topology.raiseGroupIdLimit(digest.viewIds().length);
     int[] viewIds = Arrays.copyOf(digest.viewIds(), topology.getViewIds().length);
     RemoteState remote = new RemoteState(viewIds);
-    topology.listStoredClaims().forEach(entry -> remote.pendingClaims.put(entry.group(), entry));
+
     remoteStates.put(link, remote);
     addLink(link);
     scheduleBatch();
@@ -103,13 +97,6 @@ final class ViewFlood {
   void mergeView(GroupView view) {
     if (topology.mergeView(view)) {
       remoteStates.values().forEach(remote -> remote.pendingGroups.set(view.group().value()));
-      scheduleBatch();
-    }
-  }
-
-  void mergeStoredClaims(StoredClaims entry) {
-    if (topology.mergeStoredClaims(entry)) {
-      remoteStates.values().forEach(remote -> remote.pendingClaims.put(entry.group(), entry));
       scheduleBatch();
     }
   }
@@ -144,18 +131,9 @@ final class ViewFlood {
       if (!views.isEmpty()) {
         link.send(new Views(views));
       }
-      sendStoredClaims(link, remote);
-      if (!remote.pendingGroups.isEmpty() || !remote.pendingClaims.isEmpty()) {
-        scheduleBatch();
-      }
-    }
-  }
 
-  private void sendStoredClaims(GossipLink link, RemoteState remote) {
-    while (!remote.pendingClaims.isEmpty() && link.isWritable()) {
-      StoredClaims entry = remote.pendingClaims.pollFirstEntry().getValue();
-      if (topology.isNewerThanView(entry)) {
-        link.send(new Claims(entry));
+      if (!remote.pendingGroups.isEmpty()) {
+        scheduleBatch();
       }
     }
   }

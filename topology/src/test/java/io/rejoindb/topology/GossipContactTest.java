@@ -3,6 +3,7 @@ package io.rejoindb.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
@@ -131,7 +132,8 @@ class GossipContactTest {
     startCluster(3);
     ManualNetwork.Replica target = replicas.getLast();
     target.agent.onOwnershipChanged(
-        SlotOwnership.createInitial(List.of()).assignSlots(SlotSet.ofRange(6000, 6000), 1, null));
+        SlotOwnership.createInitial(List.of())
+            .assignSlots(SlotSet.ofRange(6000, 6000), SlotEpoch.fromLong(1), null));
 
     assertThat(
             isUnconfirmedAfter(5)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -32,13 +33,13 @@ class OwnershipGossipTest {
       added.gossip.start();
       added.startLeading(1, 1);
 
-      added.gossip.onOwnershipChanged(NO_SLOTS.assignSlots(SLOTS, 1, null));
+      added.gossip.onOwnershipChanged(NO_SLOTS.assignSlots(SLOTS, SlotEpoch.fromLong(1), null));
       waitForOwner(cluster, ADDED);
       assertThat(source.topology.getMembers(ADDED).getFirst().name()).isEqualTo(added.name);
       assertThat(source.topology.getSlotMap().getRanges(FIRST))
           .containsExactly(new SlotRange(0, 9), new SlotRange(20, 8191));
 
-      source.gossip.onOwnershipChanged(NO_SLOTS.assignSlots(SLOTS, 2, null));
+      source.gossip.onOwnershipChanged(NO_SLOTS.assignSlots(SLOTS, SlotEpoch.fromLong(2), null));
       waitForOwner(cluster, FIRST);
 
       // As after a forced recovery that lost the second move.
@@ -74,7 +75,7 @@ class OwnershipGossipTest {
         new Topology(layout, name, GossipCluster.getAddress(name), _ -> Optional.empty());
     assertThat(topology.getGroups(topology.getSlotMap())).doesNotContain(ADDED);
 
-    topology.setOwnership(NO_SLOTS.assignSlots(SLOTS, 1, ADDED));
+    topology.setOwnership(NO_SLOTS.assignSlots(SLOTS, SlotEpoch.fromLong(1), ADDED));
 
     assertThat(topology.getGroups(topology.getSlotMap())).contains(ADDED);
   }

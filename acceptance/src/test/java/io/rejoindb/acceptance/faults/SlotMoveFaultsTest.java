@@ -8,7 +8,6 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.SmallFileSystem;
 import io.rejoindb.admin.protocol.AdminAction;
-import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.client.Commands;
@@ -76,28 +75,16 @@ class SlotMoveFaultsTest {
     }
     cluster.start(members);
     cluster.waitUntil(source, status -> status.advice().contains("force-recover"));
-    Observation emptyMember =
-        cluster.getAdmin().observeGroup(source).getObservation(members.getLast());
-    AdminAction uncheckedRecovery =
-        Json.parse("{\"accept_data_loss\":true}", AdminAction.ForceRecover.class);
-    assertThat(cluster.getAdmin().send(emptyMember, source, uncheckedRecovery).detail())
-        .contains("is older than format 4");
-    Cli.assertSucceeds(
-        "force-recover", "--config", configFile, "--group", source, "--accept-data-loss");
+
+    assertThat(
+            Cli.assertSucceeds(
+                "force-recover", "--config", configFile, "--group", source, "--accept-data-loss"))
+        .contains("Slots 3300 belong to other groups");
 
     GroupAssertions.assertValue(clusters.connect(cluster), key, "new");
     Conditions.waitUntil("the drop", () -> hasOnlySlots(source, SlotSet.parse("0-3299,3301-8191")));
-    assertThat(
-            Cli.run(
-                    "claim-slots",
-                    "--config",
-                    configFile,
-                    "--group",
-                    source,
-                    "--orphaned-slots",
-                    "3300")
-                .errorOutput())
-        .contains("group 1 owns or claims slots 3300");
+    assertThat(Cli.assertSucceeds("assign-slots", "--config", configFile))
+        .contains("Every group keeps its slots");
   }
 
   @Test
@@ -107,6 +94,7 @@ class SlotMoveFaultsTest {
     List<BulkRecords> records =
         List.of(new BulkRecords(2_000, 4_000), new BulkRecords(20, 300_000));
     records.forEach(bulk -> bulk.writeAll(client));
+    Cli.assertSucceeds("assign-slots", "--config", cluster.getConfig().getFile());
     BackgroundLoad load = clusters.startLoad(cluster);
 
     for (int round = 0; round < Integer.getInteger("rejoindb.move.rounds", 3); round++) {
@@ -137,6 +125,7 @@ class SlotMoveFaultsTest {
   void targetRefusesAMoveIfAFollowerLacksSpace(boolean isFollowerSlow) throws Exception {
     GroupId source = GROUPS.getFirst();
     GroupId target = GROUPS.getLast();
+    Cli.assertSucceeds("assign-slots", "--config", cluster.getConfig().getFile());
     MemberName leader = cluster.waitForLeader(target);
     MemberName follower =
         cluster.getLayout().getMembers(target).stream()

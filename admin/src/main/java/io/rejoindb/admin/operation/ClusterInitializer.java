@@ -6,6 +6,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.bootstrap.BootstrapFile;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.status.ClusterStatus;

@@ -4,6 +4,8 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.slots.AssignmentReport;
+import io.rejoindb.admin.slots.SlotAssigner;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
@@ -91,8 +93,7 @@ public final class ForcedRecovery {
     try {
       for (GroupId group : groups) {
         progress.accept("Recovering group " + group);
-        outcomes.add(
-            new Outcome(group, recoverGroup(group, groups, new Poller(groupTimeout, progress))));
+        outcomes.add(new Outcome(group, recoverGroup(group, new Poller(groupTimeout, progress))));
       }
       return outcomes;
     } catch (AdminException failure) {
@@ -103,7 +104,19 @@ public final class ForcedRecovery {
     }
   }
 
-  private String recoverGroup(GroupId group, List<GroupId> groups, Poller poller) {
+  /**
+   * Runs the ballot after which the groups of {@code outcomes} serve.
+   *
+   * @throws AdminException at the timeout, with the {@code outcomes}
+   */
+  public AssignmentReport assignSlots(List<Outcome> outcomes, Poller poller) {
+    GroupUpdater.raiseRecoveredGroups(
+        client, outcomes.stream().map(Outcome::group).toList(), poller);
+    return SlotAssigner.confirmRecoveredGroups(
+        client, outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")), poller);
+  }
+
+  private String recoverGroup(GroupId group, Poller poller) {
     DonorWait donorWait = new DonorWait(client.getConfig().getClusterId(), group, lostMembers);
     Set<MemberName> addedMembers = new TreeSet<>();
     AcceptedRequest accepted = null;
@@ -153,13 +166,7 @@ public final class ForcedRecovery {
       GroupView.Responder source = findBestLog(view);
       check.refuseLaterCorruptLog(source);
       GroupView.Responder recipient = findRecipient(view, source);
-      Optional<String> awaitedFormat =
-          RecoverySourceCheck.findAwaitedFormat(client, source.observation(), groups);
-      if (awaitedFormat.isPresent()) {
-        poller.waitFor(awaitedFormat.get());
-        continue;
-      }
-      RecoverySourceCheck.prepareSource(client, view, source.observation(), groups);
+
       // The recipient may not reach their holders, and an offer may be withdrawn meanwhile.
       List<RequiredLog> requiredLogs =
           Stream.concat(donorWait.streamOfferedLogs(views), streamSeatlessLogs(view, source))
@@ -168,8 +175,7 @@ public final class ForcedRecovery {
           client.send(
               recipient.observation(),
               group,
-              new AdminAction.ForceRecover(
-                  /* acceptDataLoss= */ true, /* hasCheckedSlots= */ true, requiredLogs));
+              new AdminAction.ForceRecover(/* acceptDataLoss= */ true, requiredLogs));
       if (result.accepted()) {
         accepted =
             new AcceptedRequest(

@@ -3,6 +3,7 @@ package io.rejoindb.admin.operation;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.bootstrap.BootstrapFile;
 import io.rejoindb.admin.slots.OwnershipSurvey;
 import io.rejoindb.config.AddressFile;
 import io.rejoindb.config.ClusterConfig;
@@ -26,14 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** {@code add-groups}: extends the configuration, and creates the new groups once. */
 public final class GroupAdder {
   private GroupAdder() {}
-
-  /** Returns the added groups that are configured, but whose creation has yet to complete. */
-  public static Optional<GroupBatch> findPendingBatch(ClusterConfig config) {
-    return config.getLayout().getBatches().stream()
-        .skip(1)
-        .filter(batch -> BootstrapFile.isUnspent(config.getBootstrapFile(batch)))
-        .findFirst();
-  }
 
   /**
    * Writes the files for a cluster of {@code totalCount} groups, unless they exist.
@@ -82,7 +75,7 @@ public final class GroupAdder {
   public static void createGroups(AdminClient client, Poller poller) {
     ClusterLayout layout = client.getConfig().getLayout();
     GroupBatch batch = layout.getBatches().getLast();
-    if (findPendingBatch(client.getConfig()).isPresent()) {
+    if (BootstrapFile.findPendingBatch(client.getConfig()).isPresent()) {
       ClusterInitializer.initialize(client, batch, poller);
     }
   }
@@ -95,7 +88,7 @@ public final class GroupAdder {
           "--total must be from the present %d to %d, but is %d"
               .formatted(layout.groupCount(), maxCount, totalCount));
     }
-    if (findPendingBatch(config).isPresent()) {
+    if (BootstrapFile.findPendingBatch(config).isPresent()) {
       throw new AdminException(
           "an earlier addition is incomplete; first run add-groups --total " + layout.groupCount());
     }

@@ -59,6 +59,31 @@ public final class GroupUpdater {
   }
 
   /**
+   * Gives {@code recoveredGroups}, whose logs may be from before the last upgrade, the latest
+   * format, unless another group has an earlier one. A ballot needs that format.
+   */
+  static void raiseRecoveredGroups(
+      AdminClient client, List<GroupId> recoveredGroups, Poller poller) {
+    List<GroupId> otherGroups =
+        client.getConfig().getLayout().getGroups().stream()
+            .filter(group -> !recoveredGroups.contains(group))
+            .toList();
+    boolean isUpgrading =
+        client.observeGroups(otherGroups).stream()
+            .filter(view -> !view.getOwnership().needsConfirmation())
+            .flatMap(view -> view.findLeader().stream())
+            .flatMap(leader -> leader.observation().findConfiguration().stream())
+            .anyMatch(configuration -> !GroupFormat.LATEST.equals(configuration.activeFormat()));
+    List<GroupId> unconfirmedGroups =
+        recoveredGroups.stream()
+            .filter(group -> !client.getGroupStatus(group).available())
+            .toList();
+    if (!isUpgrading) {
+      new GroupUpdater(client, Mode.INITIALIZE).updateGroups(unconfirmedGroups, poller);
+    }
+  }
+
+  /**
    * Until another group has the latest format, {@code newGroups} get that of the previous release,
    * so that a downgrade remains possible.
    */

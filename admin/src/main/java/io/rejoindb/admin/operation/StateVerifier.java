@@ -6,6 +6,7 @@ import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.DigestReport.State;
+import io.rejoindb.admin.slots.CoverageCheck;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.config.SlotCoverage;
@@ -79,12 +80,12 @@ public final class StateVerifier {
   /** Verifies every group, and then the owners of the slots. */
   public Result verifyCluster() {
     Result digests = verifyGroups(client.getConfig().getLayout().getGroups());
-    Optional<SlotCoverage> coverage = SlotClaims.checkCoverage(client);
+    Optional<SlotCoverage> coverage = CoverageCheck.checkCoverage(client);
     Poller poller = pollers.get();
     try {
       while (coverage.isEmpty() && digests.isIdentical()) {
         poller.waitFor("the leader of each group to report its slots");
-        coverage = SlotClaims.checkCoverage(client);
+        coverage = CoverageCheck.checkCoverage(client);
       }
     } catch (AdminException _) {
       // The poller timed out, so the owners remain unknown.

@@ -2,9 +2,9 @@ package io.rejoindb.admin.protocol;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Settings;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.Generation;
@@ -22,8 +22,6 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
-import java.util.Base64;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -44,11 +42,7 @@ public sealed interface AdminAction {
           Map.entry("update-group", UpdateGroup.class),
           Map.entry("move-slots", MoveSlots.class),
           Map.entry("abort-move", AbortMove.class),
-          Map.entry("claim-slots", ClaimSlots.class),
-          Map.entry("resolve-disputes", ResolveDisputes.class),
-          Map.entry("resolve-selected-disputes", ResolveSelectedDisputes.class),
-          Map.entry("announce-groups", AnnounceGroups.class),
-          Map.entry("retire-group", RetireGroup.class));
+          Map.entry("ballot", BallotStep.class));
 
   /** Runs the action; only the core's thread may call this. */
   RequestResult applyTo(Replica replica);
@@ -109,12 +103,9 @@ public sealed interface AdminAction {
   /**
    * See {@link Replica#forceRecover}.
    *
-   * @param hasCheckedSlots whether the sender has ruled out a move that the log's format cannot
-   *     detect. Release 0.1.0 omits it.
    * @param requiredLogs null from earlier builds
    */
-  record ForceRecover(
-      boolean acceptDataLoss, boolean hasCheckedSlots, @Nullable List<RequiredLog> requiredLogs)
+  record ForceRecover(boolean acceptDataLoss, @Nullable List<RequiredLog> requiredLogs)
       implements AdminAction {
     @Override
     public RequestResult applyTo(Replica replica) {
@@ -189,71 +180,27 @@ public sealed interface AdminAction {
   }
 
   /**
-   * Compares this group's slots with those of the other groups. That confirms the slots of a new
-   * history, and adopts {@code orphanedSlots}, which may be empty.
-   *
-   * @param lostGroups need not answer; the administrator asserts that they serve nothing
+   * A {@link BallotRequest}; with neither field, it only asks. The detail of an accepted result is
+   * a {@link io.rejoindb.config.ballot.GroupReport} in JSON.
    */
-  record ClaimSlots(SlotSet orphanedSlots, List<GroupId> lostGroups) implements SlotAction {
-    public ClaimSlots {
-      requireNonNull(orphanedSlots, "orphaned_slots is missing");
-      lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
-    }
-  }
-
-  /**
-   * Gives up and deletes the disputed slots whose other owner answers, and serves those of {@code
-   * lostGroups} again.
-   *
-   * @param slots the only slots whose rows may be deleted; required for served slots and for
-   *     several disputes
-   */
-  record ResolveDisputes(List<GroupId> lostGroups, @Nullable SlotSet slots) implements SlotAction {
-    public ResolveDisputes {
-      lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
-    }
-  }
-
-  /**
-   * The wire format of a {@link ResolveDisputes} with {@code slots}. An earlier leader rejects an
-   * unknown action, but ignores an unknown field.
-   *
-   * @param slotBitmap in Base64, so that any number of ranges fits in one request
-   */
-  record ResolveSelectedDisputes(List<GroupId> lostGroups, String slotBitmap)
+  record BallotStep(BallotRequest.@Nullable Lock lock, BallotRequest.@Nullable Assign assign)
       implements SlotAction {
-    public ResolveSelectedDisputes {
-      lostGroups = List.copyOf(requireNonNull(lostGroups, "lost_groups is missing"));
-      requireNonNull(slotBitmap, "slot_bitmap is missing");
-    }
-
-    public ResolveSelectedDisputes(List<GroupId> lostGroups, SlotSet slots) {
-      this(lostGroups, Base64.getEncoder().encodeToString(slots.toBits().toByteArray()));
-    }
-
-    public SlotSet decodeSlots() {
-      return SlotSet.ofBits(BitSet.valueOf(Base64.getDecoder().decode(slotBitmap)));
-    }
-  }
-
-  /** Makes this group refuse all further slots, unless it has slots or a move. */
-  record RetireGroup() implements SlotAction {}
-
-  /** Tells any replica that the groups with an id below {@code groupIdLimit} were created. */
-  record AnnounceGroups(int groupIdLimit) implements SlotAction {
-    public AnnounceGroups {
-      if (groupIdLimit < 1 || groupIdLimit > ClusterLayout.SLOT_COUNT) {
-        throw new IllegalArgumentException(
-            "group_id_limit must be from 1 to %d, but is %d"
-                .formatted(ClusterLayout.SLOT_COUNT, groupIdLimit));
+    public BallotStep {
+      if (lock != null && assign != null) {
+        throw new IllegalArgumentException("lock and assign exclude each other");
       }
     }
 
-    @Override
-    public RequestResult applyTo(Replica replica) {
-      return replica.getStatus().report().kind() == MemberKind.DATA
-          ? RequestResult.accept("this member is a replica")
-          : RequestResult.reject("a witness has no slots");
+    public static BallotStep ofRequest(BallotRequest request) {
+      return switch (request) {
+        case BallotRequest.Describe _ -> new BallotStep(null, null);
+        case BallotRequest.Lock lock -> new BallotStep(lock, null);
+        case BallotRequest.Assign assign -> new BallotStep(null, assign);
+      };
+    }
+
+    public BallotRequest toRequest() {
+      return lock != null ? lock : assign != null ? assign : new BallotRequest.Describe();
     }
   }
 

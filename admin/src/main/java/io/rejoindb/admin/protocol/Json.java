@@ -12,6 +12,7 @@ import com.google.gson.stream.JsonWriter;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupChanges;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GenerationId;
@@ -26,6 +27,8 @@ import io.rejoindb.consensus.model.Term;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
@@ -60,6 +63,12 @@ public final class Json {
           .registerTypeAdapter(
               GroupFormat.class,
               adaptNumber(GroupFormat::number, value -> new GroupFormat(Math.toIntExact(value))))
+          .registerTypeAdapter(SlotEpoch.class, adaptNumber(SlotEpoch::toLong, SlotEpoch::fromLong))
+          .registerTypeAdapter(
+              BitSet.class,
+              adaptText(
+                  (BitSet bits) -> Base64.getEncoder().encodeToString(bits.toByteArray()),
+                  text -> BitSet.valueOf(Base64.getDecoder().decode(text))))
           .registerTypeAdapter(Term.class, adaptNumber(Term::value, Term::new))
           .registerTypeAdapter(LogIndex.class, adaptNumber(LogIndex::value, LogIndex::new))
           .registerTypeAdapter(

@@ -2,27 +2,15 @@ package io.rejoindb.admin.protocol;
 
 import io.rejoindb.consensus.model.MemberName;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's estimates for those slots of its group that have traffic or keys.
  *
  * @param groupIdLimit one above the highest group that the replica has heard of
  * @param addedMembers the members of any group that it knows beyond those of the layout
- * @param moveFormat null from earlier builds
  */
 public record SlotUsageReport(
-    int groupIdLimit,
-    List<SlotUsage> slots,
-    List<MemberName> addedMembers,
-    @Nullable MoveFormat moveFormat) {
-  /** Whether the log, with its unapplied entries, has reached the first format with slot moves. */
-  public enum MoveFormat {
-    PRESENT,
-    ABSENT,
-    /** The replica has not read all unapplied entries. The next request continues. */
-    UNKNOWN
-  }
+    int groupIdLimit, List<SlotUsage> slots, List<MemberName> addedMembers) {
 
   public SlotUsageReport {
     // The JSON of an earlier build lacks the field.
@@ -30,7 +18,7 @@ public record SlotUsageReport(
   }
 
   public SlotUsageReport(int groupIdLimit, List<SlotUsage> slots) {
-    this(groupIdLimit, slots, List.of(), null);
+    this(groupIdLimit, slots, List.of());
   }
 
   /** The traffic since the process started, and the size if it was requested. */

@@ -136,7 +136,7 @@ public final class MovePlanner {
   }
 
   /** Returns the non-empty parts of {@code slots} that each fit in an HTTP request. */
-  public static List<SlotSet> splitSlots(SlotSet slots) {
+  private static List<SlotSet> splitSlots(SlotSet slots) {
     return slots.ranges().stream()
         .gather(Gatherers.windowFixed(MAX_RANGES_PER_MOVE))
         .map(SlotSet::new)

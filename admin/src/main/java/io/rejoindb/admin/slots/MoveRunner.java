@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Starts planned moves and waits for them. The groups drive a move that has started, so this
@@ -50,6 +52,14 @@ public final class MoveRunner {
    * @throws AdminException at the timeout, or if a move is aborted; other running moves continue
    */
   public void runMoves(List<PlannedMove> moves, Poller poller) {
+    if (!moves.isEmpty()) {
+      SlotAssigner.prepareMoves(
+          client,
+          moves.stream()
+              .flatMap(move -> Stream.of(move.source(), move.target()))
+              .collect(Collectors.toSet()),
+          poller);
+    }
     unfinishedMoves.addAll(moves);
     List<PlannedMove> activeMoves = new ArrayList<>();
     while (!unfinishedMoves.isEmpty()) {
@@ -133,7 +143,7 @@ public final class MoveRunner {
   /** Returns whether {@code target} has got the slots, and has not returned them since. */
   private static boolean hasAcquired(SlotOwnership target, SlotOwnership source, PlannedMove move) {
     return move.slots().toBits().stream()
-            .allMatch(slot -> target.getEpoch(slot) >= source.getEpoch(slot))
+            .allMatch(slot -> !source.getEpoch(slot).isAfter(target.getEpoch(slot)))
         && !target
             .selectSlots(assignment -> move.source().equals(assignment.recipient()))
             .intersects(move.slots());

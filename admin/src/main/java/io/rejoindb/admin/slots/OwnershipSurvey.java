@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.Poller;
-import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
@@ -17,7 +15,6 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.Collection;
 import java.util.List;
@@ -47,15 +44,9 @@ public final class OwnershipSurvey {
     }
   }
 
-  /**
-   * Asks {@code groups}, and omits those without a {@link GroupView#findCurrentOwnership}.
-   *
-   * @throws AdminException if one has a format without moves
-   */
-  static OwnershipSurvey surveyGroups(AdminClient client, Collection<GroupId> groups) {
-    OwnershipSurvey survey = new OwnershipSurvey(client.observeGroups(groups));
-    survey.getGroups().forEach(survey::checkFormat);
-    return survey;
+  /** Asks {@code groups}, and omits those without a {@link GroupView#findCurrentOwnership}. */
+  public static OwnershipSurvey surveyGroups(AdminClient client, Collection<GroupId> groups) {
+    return new OwnershipSurvey(client.observeGroups(groups));
   }
 
   /** Polls all groups until {@code findObstacle} names nothing to wait for. */
@@ -108,37 +99,25 @@ public final class OwnershipSurvey {
         .toList();
   }
 
-  /** Describes an owner of {@code slots} that holds or refuses commands without a key. */
+  /** Describes an owner of {@code slots} that holds commands without a key. */
   private Optional<String> describeRefusingOwner(SlotSet slots) {
-    SlotSet disputed = SlotSet.EMPTY;
-    for (GroupId group : listOwners(slots)) {
-      if (getOwnership(group).needsConfirmation()) {
-        return Optional.of("group %s to confirm its slots; see status".formatted(group));
-      }
-      disputed = disputed.union(getDisputedSlots(group));
-    }
-    return describeDispute(disputed);
+    return listOwners(slots).stream()
+        .filter(group -> getOwnership(group).needsConfirmation())
+        .findFirst()
+        .map(group -> "a ballot to assign the slots of group %s; see status".formatted(group));
   }
 
-  /** Describes those of {@code slots} that have no owner, several, or one that refuses them. */
+  /** Describes those of {@code slots} that have no owner, or several. */
   Optional<String> describeInexactOwners(SlotSet slots) {
     Map<GroupId, SlotOwnership> ownershipByGroup = new TreeMap<>();
     getGroups().forEach(group -> ownershipByGroup.put(group, getOwnership(group)));
-    SlotSet disputed =
-        getGroups().stream()
-            .map(this::getDisputedSlots)
-            .reduce(SlotCoverage.compute(ownershipByGroup).duplicated(), SlotSet::union);
-    return describeMissingOwners(slots).or(() -> describeDispute(disputed.intersect(slots)));
-  }
-
-  private SlotSet getDisputedSlots(GroupId group) {
-    return requireNonNull(views.get(group)).getDisputedSlots();
-  }
-
-  private static Optional<String> describeDispute(SlotSet slots) {
-    return slots.isEmpty()
-        ? Optional.empty()
-        : Optional.of("the end of the dispute about slots %s; see status".formatted(slots));
+    SlotSet duplicated = SlotCoverage.compute(ownershipByGroup).duplicated().intersect(slots);
+    return describeMissingOwners(slots)
+        .or(() ->
+            duplicated.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                    "a single owner of slots %s; run assign-slots".formatted(duplicated)));
   }
 
   Optional<String> describeMissingLeaders() {
@@ -202,18 +181,5 @@ public final class OwnershipSurvey {
         .flatMap(report -> report.progress().stream())
         .mapToLong(SlotsReport.Progress::copiedBytes)
         .sum();
-  }
-
-  private void checkFormat(GroupId group) {
-    GroupFormat format =
-        getLeader(group)
-            .findConfiguration()
-            .map(ProcessConfiguration::activeFormat)
-            .orElse(GroupFormat.INITIAL);
-    if (!format.isAtLeast(GroupFormat.SLOT_TAGS)) {
-      throw new AdminException(
-          "group %s does not have format %s; upgrade every process and run finalize-upgrade first"
-              .formatted(group, GroupFormat.SLOT_TAGS));
-    }
   }
 }

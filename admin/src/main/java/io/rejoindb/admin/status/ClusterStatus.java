@@ -26,11 +26,10 @@ public record ClusterStatus(
         groups);
   }
 
-  /** Returns a copy that also lists the released slots in {@code views} that need attention. */
-  public ClusterStatus withSlotProblems(List<GroupView> views, int clusterGroupCount) {
+  /** Returns a copy that also lists the slots in {@code views} that need attention. */
+  public ClusterStatus withSlotProblems(List<GroupView> views) {
     List<Problem> allProblems =
-        Stream.concat(
-                problems.stream(), ReleaseAnalysis.listProblems(views, clusterGroupCount).stream())
+        Stream.concat(problems.stream(), OwnershipAnalysis.listProblems(views).stream())
             .sorted(Comparator.comparing(Problem::kind))
             .toList();
     return new ClusterStatus(
@@ -48,6 +47,7 @@ public record ClusterStatus(
   }
 
   public boolean isHealthy() {
-    return healthyGroupCount == groupCount;
+    return healthyGroupCount == groupCount
+        && problems.stream().noneMatch(problem -> problem.kind() == Problem.Kind.UNFINISHED_BALLOT);
   }
 }

@@ -149,10 +149,14 @@ public final class GroupAnalysis {
   }
 
   private Explanation explainUnconfirmedSlots() {
+    GroupFormat format = findFormat();
     return new Explanation(
-        "It was recovered or restored, and holds all requests until the leader of every other group has confirmed its slots.",
-        "Bring back the groups without a leader, and upgrade any that run release 0.1.0. Only if one is gone for good: rejoindb claim-slots --config CONFIG --group %s --lost-group ID"
-            .formatted(view.group()));
+        "It was recovered, or had disputed slots before the upgrade, and holds all requests until a ballot has assigned its slots.",
+        "Every group needs a leader; rebuild one that is gone for good with force-recover. Then run%s: rejoindb assign-slots --config CONFIG"
+            .formatted(
+                format != null && format.isAtLeast(GroupFormat.V6)
+                    ? ""
+                    : " finalize-upgrade, and"));
   }
 
   private static Explanation explainSpareVoters(int spareCount) {

@@ -4,7 +4,6 @@ import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
@@ -138,17 +137,6 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
             status.slots() == null
                 ? SlotOwnership.createInitial(layout.getInitialSlots(group))
                 : status.slots().ownership());
-  }
-
-  /** Returns the slots that the leader owns but refuses. An earlier release reports none. */
-  public SlotSet getDisputedSlots() {
-    return findLeader()
-        .map(leader -> leader.observation().status())
-        .map(ProcessStatus::slots)
-        .map(SlotsReport::disputedSlots)
-        .flatMap(
-            slots -> findCurrentOwnership().map(own -> own.getConfirmedSlots().intersect(slots)))
-        .orElse(SlotSet.EMPTY);
   }
 
   /** Returns the seats of the membership, or vacant seats from the layout if none is known. */

@@ -26,8 +26,9 @@ public record Problem(
   public enum Kind {
     UNAVAILABLE,
     UNKNOWN,
-    DISPUTED_SLOTS,
+
     NO_SPARE_VOTER,
+    UNFINISHED_BALLOT,
     UNACQUIRED_SLOTS,
     FAILING_REQUESTS,
     SLOW,
@@ -38,7 +39,7 @@ public record Problem(
     UNPROVEN,
     LEARNER,
     LOW_DISK_SPACE,
-    RETAINED_ROWS,
+
     UNFINISHED_REMOVAL,
     TOKEN_LIMIT,
     EXPIRING_CERTIFICATE;

@@ -103,7 +103,7 @@ class ForcedRecoveryTest {
     if (hasAddress) {
       cluster.startUnlistedProcess(successor).running = false;
     }
-    cluster.slotUsage = new SlotUsageReport(1, List.of(), List.of(successor), null);
+    cluster.slotUsage = new SlotUsageReport(1, List.of(), List.of(successor));
 
     assertThat(cluster.client.getStatus().groups().getFirst().advice())
         .contains("orders-0-5")
@@ -133,7 +133,7 @@ class ForcedRecoveryTest {
     successor.obstacle =
         new RecoveryObstacle(
             RecoveryObstacle.Kind.WAITING_FOR_MEMBERS, List.of(getMember(1).name), "");
-    cluster.slotUsage = new SlotUsageReport(2, List.of(), List.of(successor.name), null);
+    cluster.slotUsage = new SlotUsageReport(2, List.of(), List.of(successor.name));
 
     assertThat(cluster.client.getStatus().groups().getFirst().reason())
         .startsWith("It waits for orders-0-1");
@@ -249,7 +249,7 @@ class ForcedRecoveryTest {
 
     var expected = new RequiredLog(holder.name, holder.history, createPosition(100_001));
     assertThat(cluster.sentActions.getLast().action())
-        .isEqualTo(new AdminAction.ForceRecover(true, true, List.of(expected)));
+        .isEqualTo(new AdminAction.ForceRecover(true, List.of(expected)));
   }
 
   private FakeProcess startSeatlessHolder(long lastIndex) {

@@ -149,8 +149,7 @@ class MemberReplacerTest {
   void findsAGroupWithHighMemberIndexesThroughAnotherGroup() throws IOException {
     FakeCluster cluster = createRenamedGroup(9, 2);
     cluster.hasAddressFile = false;
-    cluster.slotUsage =
-        new SlotUsageReport(2, List.of(), List.of(new MemberName("orders-0-9")), null);
+    cluster.slotUsage = new SlotUsageReport(2, List.of(), List.of(new MemberName("orders-0-9")));
 
     cluster.config.getLayout().getMembers(GROUP).forEach(name -> cluster.stopProcess(name.value()));
 

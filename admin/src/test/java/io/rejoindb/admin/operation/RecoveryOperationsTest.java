@@ -1,19 +1,14 @@
 package io.rejoindb.admin.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.protocol.AdminAction;
-import io.rejoindb.admin.protocol.ProcessConfiguration;
 import io.rejoindb.admin.protocol.ProcessStatus.SetAsideLog;
-import io.rejoindb.admin.protocol.SlotUsageReport;
-import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.StatusFailure;
 import io.rejoindb.consensus.model.GenerationId;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
@@ -44,8 +39,6 @@ class RecoveryOperationsTest {
     cluster = FakeCluster.createHealthy(directory, 3);
     cluster.loseQuorum(GROUP, "orders-0-2");
     cluster.loseQuorum(new GroupId(1), "orders-1-4");
-    setAppliedFormat(GROUP, GroupFormat.LATEST);
-    setAppliedFormat(new GroupId(1), GroupFormat.LATEST);
   }
 
   @Test
@@ -137,22 +130,6 @@ class RecoveryOperationsTest {
   }
 
   @Test
-  void acceptsALogInTheMoveFormatBesideARebuiltStore() {
-    rebuildStores(GROUP, MoveFormat.PRESENT);
-
-    assertThatCode(() -> prepareSource(cluster, GROUP)).doesNotThrowAnyException();
-  }
-
-  @Test
-  void waitsForTheFormatOfTheSourcesLog() {
-    rebuildStores(GROUP, MoveFormat.UNKNOWN);
-
-    assertThatThrownBy(
-            () -> createForcedRecovery().recoverGroups(List.of(GROUP), Duration.ZERO, _ -> {}))
-        .hasMessageContaining("to report the format of its log");
-  }
-
-  @Test
   void namesTheSetAsideDataOfAGroupWithoutALog() {
     ForcedRecovery recovery = createForcedRecovery();
     for (var process : cluster.getProcesses(GROUP)) {
@@ -229,32 +206,6 @@ class RecoveryOperationsTest {
         .map(GroupView.Responder::name);
   }
 
-  private void rebuildStores(GroupId group, MoveFormat logFormat) {
-    setAppliedFormat(group, GroupFormat.INITIAL);
-    cluster.slotUsage = new SlotUsageReport(0, List.of(), List.of(), logFormat);
-  }
-
-  private void setAppliedFormat(GroupId group, GroupFormat format) {
-    ProcessConfiguration configuration =
-        new ProcessConfiguration(
-            GroupFormat.LATEST, cluster.config.getLayout().getDimensions(), 1, format, null);
-    cluster.getProcesses(group).forEach(process -> process.configuration = configuration);
-  }
-
-  @Test
-  void announcesAddedGroupsToEveryReplicaBeforeAForcedRecovery(@TempDir Path otherDirectory)
-      throws IOException {
-    FakeCluster grown = FakeCluster.createHealthy(otherDirectory, 1);
-    grown.slotUsage = new SlotUsageReport(2, List.of());
-
-    prepareSource(grown, GROUP);
-
-    assertThat(grown.sentActions)
-        .extracting(FakeCluster.SentAction::action)
-        .hasSize(5)
-        .containsOnly(new AdminAction.AnnounceGroups(2));
-  }
-
   @Test
   void namesTheMembersWhoseLogsAForcedRecoveryDidNotCompare() {
     assertThat(
@@ -305,11 +256,5 @@ class RecoveryOperationsTest {
   private List<LossDeclarer.Outcome> declareLost(String... names) {
     return new LossDeclarer(cluster.client)
         .declareLost(Stream.of(names).map(MemberName::new).toList());
-  }
-
-  private static void prepareSource(FakeCluster target, GroupId... recoveredGroups) {
-    GroupView view = target.client.observeGroup(GROUP);
-    RecoverySourceCheck.prepareSource(
-        target.client, view, view.observations().getFirst(), List.of(recoveredGroups));
   }
 }

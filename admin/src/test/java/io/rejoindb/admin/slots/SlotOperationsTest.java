@@ -9,7 +9,6 @@ import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.GroupRemover;
 import io.rejoindb.admin.operation.MemberReplacer;
-import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
@@ -17,9 +16,12 @@ import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.Problem;
+import io.rejoindb.config.BallotState;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
-import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotBallot;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
@@ -27,13 +29,12 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
-import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -53,7 +54,7 @@ class SlotOperationsTest {
           SLOTS,
           TARGET,
           new HistoryId(new UUID(2, 2)),
-          1,
+          SlotEpoch.fromLong(1),
           SlotMove.Step.EXPORTING,
           0);
 
@@ -71,7 +72,13 @@ class SlotOperationsTest {
                 GroupFormat.LATEST, layout.getDimensions(), 1, GroupFormat.LATEST, null);
         process.slots =
             new SlotsReport(
-                group, true, SlotOwnership.createInitial(layout.getInitialSlots(group)), List.of());
+                group,
+                true,
+                SlotOwnership.createInitial(layout.getInitialSlots(group))
+                    .withBallotState(
+                        new BallotState(
+                            new SlotBallot(1, new UUID(3, 3)), 1, GroupList.ofLayout(layout), 0)),
+                List.of());
       }
     }
     source = cluster.getProcess("orders-0-0");
@@ -91,7 +98,8 @@ class SlotOperationsTest {
 
   @Test
   void refusesAStatusWhileTheFilesLackAGroupWithSlots() throws IOException {
-    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, 1, new GroupId(3)));
+    setSourceOwnership(
+        source.slots.ownership().assignSlots(SLOTS, SlotEpoch.fromLong(1), new GroupId(3)));
     assertThatThrownBy(cluster.client::getStatus).hasMessageContaining("group-changes is outdated");
 
     cluster.config.writeLayout(cluster.config.getLayout().withAddedGroups(1));
@@ -120,7 +128,11 @@ class SlotOperationsTest {
 
     runMoves(
         moves,
-        source.slots.ownership().withoutMove(RUNNING_MOVE.id()).assignSlots(SLOTS, 1, TARGET));
+        source
+            .slots
+            .ownership()
+            .withoutMove(RUNNING_MOVE.id())
+            .assignSlots(SLOTS, SlotEpoch.fromLong(1), TARGET));
 
     assertThat(source.slots.ownership().ownsSlot(0)).isFalse();
     assertThat(cluster.sentActions).isEmpty();
@@ -129,7 +141,7 @@ class SlotOperationsTest {
   @Test
   void doesNotTakeAnEarlierMoveForThePlannedOne() {
     List<PlannedMove> moves = planMove(SLOTS, TARGET);
-    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, 1, TARGET));
+    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, SlotEpoch.fromLong(1), TARGET));
     assignAtTarget(2, SOURCE);
 
     assertThatThrownBy(() -> runMovesOnce(moves)).hasMessageContaining("waiting for the target");
@@ -138,7 +150,8 @@ class SlotOperationsTest {
   @Test
   void ignoresTheOwnershipOfALeaderThatHasNotAppliedItsLog() {
     List<PlannedMove> moves = planMove(SLOTS, TARGET);
-    SlotOwnership released = source.slots.ownership().assignSlots(SLOTS, 1, TARGET);
+    SlotOwnership released =
+        source.slots.ownership().assignSlots(SLOTS, SlotEpoch.fromLong(1), TARGET);
     source.slots = new SlotsReport(SOURCE, false, released, List.of());
     assignAtTarget(1, null);
 
@@ -147,15 +160,15 @@ class SlotOperationsTest {
 
   @Test
   void coverageCheckFailsForSlotsWithNoOwnerOrTwo() {
-    SlotClaims.requireExactCoverage(cluster.client);
+    CoverageCheck.requireExactCoverage(cluster.client);
 
     assignAtTarget(1, null);
-    assertThatThrownBy(() -> SlotClaims.requireExactCoverage(cluster.client))
-        .hasMessageContaining("0-9 are claimed by SEVERAL groups");
+    assertThatThrownBy(() -> CoverageCheck.requireExactCoverage(cluster.client))
+        .hasMessageContaining("0-9 have SEVERAL OWNERS");
 
     assignAtTarget(2, SOURCE);
-    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, 1, TARGET));
-    assertThatThrownBy(() -> SlotClaims.requireExactCoverage(cluster.client))
+    setSourceOwnership(source.slots.ownership().assignSlots(SLOTS, SlotEpoch.fromLong(1), TARGET));
+    assertThatThrownBy(() -> CoverageCheck.requireExactCoverage(cluster.client))
         .hasMessageContaining("0-9 have NO OWNER");
   }
 
@@ -185,39 +198,6 @@ class SlotOperationsTest {
   }
 
   @Test
-  void sendsAClaimOnlyIfNoReplicaOfTheLostGroupRuns() {
-    var claim = new AdminAction.ClaimSlots(SLOTS, List.of(SOURCE));
-    cluster.getProcesses(SOURCE).stream()
-        .skip(1)
-        .filter(process -> process.kind == MemberKind.DATA)
-        .forEach(process -> process.running = false);
-
-    assertThat(SlotClaims.sendClaim(cluster.client, TARGET, claim).detail())
-        .contains("group 0 is not lost: orders-0-0 is running");
-    assertThat(cluster.sentActions).isEmpty();
-
-    source.running = false;
-    assertThat(SlotClaims.sendClaim(cluster.client, TARGET, claim).accepted()).isTrue();
-  }
-
-  @Test
-  void removesALostGroupOnceOthersOwnItsSlots() throws IOException {
-    SlotSet lostSlots = cluster.getProcess("orders-1-0").slots.ownership().getOwnedSlots();
-    cluster
-        .config
-        .getLayout()
-        .getMembers(TARGET)
-        .forEach(name -> cluster.stopProcess(name.value()));
-
-    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
-        .hasMessageContaining("lacks a group that serves slots " + lostSlots);
-
-    setSourceOwnership(source.slots.ownership().assignSlots(lostSlots, 1, null));
-    GroupRemover.removeGroup(cluster.client, TARGET, createPoller());
-    assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
-  }
-
-  @Test
   void listsTheSuccessorOfAReplacedMemberOfARemovedGroup() throws IOException {
     emptyTarget();
     MemberName oldName = new MemberName("orders-1-2");
@@ -229,16 +209,6 @@ class SlotOperationsTest {
     assertThat(GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
         .contains(new MemberName("orders-1-0"), newName)
         .doesNotContain(oldName);
-  }
-
-  @Test
-  void keepsAGroupThatReceivesSlotsDuringItsRemoval() {
-    emptyTarget();
-    cluster.acceptsAction = sent -> !(sent.action() instanceof AdminAction.RetireGroup);
-
-    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
-        .hasMessageContaining("group 1 was not removed");
-    assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isFalse();
   }
 
   @Test
@@ -254,10 +224,10 @@ class SlotOperationsTest {
   @Test
   void reportsTheRetirementIfTheWriteFailsAfterIt(@TempDir Path directory) {
     emptyTarget();
-    cluster.acceptsAction = _ -> moveConfiguration(directory);
+    cluster.acceptsAction = _ -> moveConfiguration(directory) || !cluster.sentActions.isEmpty();
 
     assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
-        .hasMessageContainingAll("group 1 now refuses all slots", "run remove-group again");
+        .hasMessageContainingAll("group 1 gets no slots any more", "run remove-group again");
   }
 
   /** Makes writes fail also for root, which ignores permissions. */
@@ -277,7 +247,7 @@ class SlotOperationsTest {
     Poller poller = FakeCluster.createPoller(Duration.ZERO);
 
     assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, poller))
-        .hasMessageContaining("the stop of all its replicas");
+        .hasMessageContaining("group 1 has no leader");
   }
 
   @Test
@@ -320,7 +290,7 @@ class SlotOperationsTest {
         source
             .slots
             .ownership()
-            .assignSlots(SLOTS, 1, TARGET)
+            .assignSlots(SLOTS, SlotEpoch.fromLong(1), TARGET)
             .withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
 
     assertThat(cluster.client.getStatus().problems())
@@ -329,172 +299,114 @@ class SlotOperationsTest {
   }
 
   @Test
-  void statusReportsReleasedRowsOnlyIfTheOwnerHasALaterGeneration() {
-    setSourceOwnership(
-        source
-            .slots
-            .ownership()
-            .assignSlots(SLOTS, 1, TARGET)
-            .withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
-    setTargetEpoch(1);
-    assertThat(cluster.client.getStatus().problems()).isEmpty();
-
-    setTargetEpoch(SlotAssignment.startGeneration(1, 1));
-    assertThat(cluster.client.getStatus().problems())
-        .extracting(Problem::kind)
-        .containsExactly(Problem.Kind.RETAINED_ROWS);
-  }
-
-  @Test
-  void coverageCheckFailsForSlotsThatTheirOnlyOwnerRefuses() {
-    disputeReleasedSlots();
-
-    assertThatThrownBy(() -> SlotClaims.requireExactCoverage(cluster.client))
-        .hasMessageContaining("0-9 are DISPUTED");
-  }
-
-  @Test
-  void statusAdvisesClaimingTheRetainedRowsOfDisputedSlots() {
-    disputeReleasedSlots();
-
-    assertThat(cluster.client.getStatus().problems())
-        .extracting(Problem::reason)
-        .singleElement()
-        .asString()
-        .endsWith(
-            "--group 1 --resolve-disputes, and then claim-slots --group 0 --orphaned-slots 0-9.");
-  }
-
-  @Test
-  void statusAdvisesDeletingRetainedRowsOnlyIfThatDeletesNoOtherSlots() {
-    retainRows();
-    assertThat(describeProblem(Problem.Kind.RETAINED_ROWS)).endsWith("deletes them.");
-
-    cluster.setLeader(new GroupId(2), null);
-    assertThat(describeProblem(Problem.Kind.RETAINED_ROWS)).doesNotContain("--resolve-disputes");
-
-    claimSlotsOfTarget();
-    assertThat(describeProblem(Problem.Kind.RETAINED_ROWS))
-        .contains("its copy of slots 6000-6009")
-        .doesNotContain("--resolve-disputes");
-  }
-
-  @Test
-  void statusSeparatesTheServedSlotsOfAGroupThatRefusesOthers() {
-    claimSlotsOfTarget();
-    disputeSlotsThatBothHaveClaimed();
-    disputeAtTarget(SLOTS.union(SlotSet.ofRange(6000, 6009)));
-
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
-        .contains("It serves slots 6000-6009")
-        .doesNotContain("--resolve-disputes");
-    assertThat(cluster.client.getStatus().problems())
-        .extracting(Problem::reason)
-        .hasSize(2)
-        .allMatch(reason -> reason.contains("slots 0-9 may be the newest, so you have to choose"))
-        .noneMatch(reason -> reason.contains("--group"));
-  }
-
-  @Test
-  void statusAdvisesNoDeletionBeforeTheOtherOwnerHasDetectedTheDispute() {
-    claimSlotsOfTarget();
-    disputeSlotsThatBothHaveClaimed();
-
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS)).doesNotContain("--resolve-disputes");
-  }
-
-  @Test
-  void sendsAResolutionOfScatteredSlotsInOneRequestThatEarlierLeadersReject() {
-    var resolution = new AdminAction.ResolveDisputes(List.of(), createScatteredSlots());
-
-    SlotClaims.sendResolution(cluster.client, TARGET, resolution);
-
-    assertThat(cluster.sentActions).hasSize(1);
-    AdminAction action = cluster.sentActions.getFirst().action();
-    assertThat(action.getName()).isNotEqualTo("resolve-disputes");
-    assertThat(Json.format(action)).hasSizeLessThan(16 << 10);
-    var received = Json.parse(Json.format(action), AdminAction.ResolveSelectedDisputes.class);
-    assertThat(received.decodeSlots()).isEqualTo(resolution.slots());
-  }
-
-  @Test
-  void statusAdvisesACommandForGroupsThatHaveClaimedSlotsOfEachOther() {
-    assignAtTarget(SlotAssignment.computeAdoptionEpoch(0), null);
-    claimSlotsOfTarget();
-    source.slots = new SlotsReport(SOURCE, true, source.slots.ownership(), List.of(), false, SLOTS);
-
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
-        .contains("It serves slots 6000-6009")
-        .containsOnlyOnce("--resolve-disputes")
-        .endsWith("claim-slots --group 0 --resolve-disputes --slots 0-9.");
-
-    disputeAtTarget(SlotSet.ofRange(5, 9));
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
-        .containsOnlyOnce("--resolve-disputes")
-        .contains("--slots 0-4.", "Either copy of slots 5-9");
-  }
-
-  @Test
-  void statusAdvisesAResolutionOfALaterReleaseOnlyIfNoGroupHasItsRows() {
-    assignAtTarget(SlotAssignment.startGeneration(1, 0), new GroupId(2));
-    source.slots = new SlotsReport(SOURCE, true, source.slots.ownership(), List.of(), false, SLOTS);
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS))
-        .contains("claim-slots --group 0 --resolve-disputes");
-
-    cluster.setLeader(new GroupId(2), null);
-    assertThat(describeProblem(Problem.Kind.DISPUTED_SLOTS)).doesNotContain("--resolve-disputes");
-  }
-
-  @Test
   void plansNoMoveOfSlotsWithTwoOwners() {
     assignAtTarget(1, null);
     var planner = new MovePlanner(cluster.client, () -> FakeCluster.createPoller(Duration.ZERO));
 
     assertThatThrownBy(() -> planner.planMove(SLOTS, new GroupId(2)))
-        .hasMessageContaining("the dispute about slots 0-9");
+        .hasMessageContaining("a single owner of slots 0-9");
     assertThat(planner.planMove(SlotSet.ofRange(10, 19), TARGET).moves()).hasSize(1);
   }
 
   @Test
-  void findsNoOwnerThatWouldRefuseAScan() {
-    claimSlotsOfTarget();
-    Poller poller = FakeCluster.createPoller(Duration.ZERO);
-    SlotSet undisputed = SlotSet.ofRange(7000, 7000);
+  void keepsAGroupThatReceivesSlotsDuringItsRemoval() {
+    SlotOwnership initial = source.slots.ownership();
+    SlotsReport owner = cluster.getProcess("orders-1-0").slots;
+    emptyTarget();
+    cluster.acceptsAction =
+        _ -> {
+          if (cluster.sentActions.isEmpty()) {
+            setSourceOwnership(initial);
+            cluster.getProcess("orders-1-0").slots = owner;
+          }
+          return true;
+        };
 
-    assertThatThrownBy(() -> OwnershipSurvey.waitForOwners(cluster.client, undisputed, poller))
-        .hasMessageContaining("the dispute about slots 6000-6009");
+    assertThatThrownBy(() -> GroupRemover.removeGroup(cluster.client, TARGET, createPoller()))
+        .hasMessageContaining("group 1 has received slots");
+    assertThat(cluster.config.readCurrentLayout().isRemoved(TARGET)).isFalse();
+    assertThat(source.slots.ownership().ballotState().groups().contains(TARGET)).isTrue();
+  }
+
+  @Test
+  void findsNoOwnerThatWouldRefuseAScan() {
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
     assertThat(OwnershipSurvey.waitForOwners(cluster.client, SLOTS, poller)).hasSize(1);
 
     setSourceOwnership(source.slots.ownership().withNeedsConfirmation(true));
+
     assertThatThrownBy(() -> OwnershipSurvey.waitForOwners(cluster.client, SLOTS, poller))
-        .hasMessageContaining("group 0 to confirm");
+        .hasMessageContaining("the slots of group 0");
   }
 
   @Test
-  void claimsScatteredSlotsInPartsThatFitInAnHttpRequest() {
-    SlotSet scattered = createScatteredSlots();
-    List<SlotSet> parts = new ArrayList<>();
-    cluster.acceptsAction =
-        sent ->
-            sent.action() instanceof AdminAction.ClaimSlots claim
-                && Json.format(claim).length() <= 16 << 10
-                && parts.add(claim.orphanedSlots());
-
-    SlotClaims.sendClaim(cluster.client, TARGET, new AdminAction.ClaimSlots(scattered, List.of()));
-
-    assertThat(parts.stream().reduce(SlotSet::union)).contains(scattered);
-  }
-
-  @Test
-  void statusReportsAGroupThatAnInterruptedRemovalHasRetired() {
+  void statusReportsARemovalThatTheFilesLack() {
     emptyTarget();
-    cluster.getProcess("orders-1-0").slots =
-        new SlotsReport(
-            TARGET, true, SlotOwnership.createInitial(List.of()), List.of(), true, null);
+    var _ = SlotAssigner.assignSlots(cluster.client, List.of(TARGET), Set.of(), createPoller());
 
     assertThat(cluster.client.getStatus().problems())
         .extracting(Problem::kind)
         .containsExactly(Problem.Kind.UNFINISHED_REMOVAL);
+  }
+
+  @Test
+  void statusIsUnhealthyUntilAnInterruptedBallotIsRepeated() {
+    cluster.acceptsAction = sent -> ((AdminAction.BallotStep) sent.action()).assign() == null;
+    assertThatThrownBy(
+            () -> SlotAssigner.assignSlots(cluster.client, FakeCluster.createPoller(Duration.ZERO)))
+        .hasMessageContaining("scripted rejection");
+
+    assertThat(cluster.client.getStatus().isHealthy()).isFalse();
+    assertThat(cluster.client.getStatus().problems())
+        .extracting(Problem::reason)
+        .singleElement()
+        .asString()
+        .endsWith("run assign-slots.");
+
+    cluster.acceptsAction = _ -> true;
+    assertThat(SlotAssigner.assignSlots(cluster.client, createPoller()).changes()).isEmpty();
+    assertThat(cluster.client.getStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  void locksNoGroupWhileOneHasNoLeader() {
+    cluster.setLeader(TARGET, null);
+
+    assertThatThrownBy(
+            () -> SlotAssigner.assignSlots(cluster.client, FakeCluster.createPoller(Duration.ZERO)))
+        .hasMessageContaining("group 1 has no leader");
+    assertThat(source.slots.ownership().canMoveSlots()).isTrue();
+  }
+
+  @Test
+  void deletesOneOfTwoServedCopiesOnlyIfTheOperatorNamesIt() {
+    assignAtTarget(1, null);
+    assertThatThrownBy(() -> SlotAssigner.assignSlots(cluster.client, createPoller()))
+        .hasMessageContainingAll("slots 0-9", "--discard-copy");
+
+    AssignmentReport report =
+        SlotAssigner.assignSlots(cluster.client, List.of(), Set.of(TARGET), createPoller());
+
+    assertThat(report.toText())
+        .contains("Group 1 serves slots 5461-", "Slots 0-9 belong to other groups");
+    assertThat(source.slots.ownership().ownsSlot(0)).isTrue();
+  }
+
+  @Test
+  void assignsScatteredSlotsInOneHttpRequest() {
+    SlotSet scattered = createScatteredSlots();
+    FakeProcess third = cluster.getProcess("orders-2-0");
+    third.slots =
+        new SlotsReport(
+            third.slots.group(), true, third.slots.ownership().withoutSlots(scattered), List.of());
+    setSourceOwnership(source.slots.ownership().withNeedsConfirmation(true));
+
+    assertThat(SlotAssigner.assignSlots(cluster.client, createPoller()).emptySlots())
+        .isEqualTo(scattered);
+    assertThat(source.slots.ownership().getConfirmedSlots().containsAll(scattered)).isTrue();
+    assertThat(cluster.sentActions)
+        .map(sent -> Json.format(sent.action()).length())
+        .allMatch(bodyBytes -> bodyBytes <= 16 << 10);
   }
 
   @Test
@@ -516,55 +428,9 @@ class SlotOperationsTest {
             .toList());
   }
 
-  private void setTargetEpoch(long epoch) {
-    SlotOwnership ownership =
-        SlotOwnership.createInitial(cluster.config.getLayout().getInitialSlots(TARGET));
-    cluster.getProcess("orders-1-0").slots =
-        new SlotsReport(TARGET, true, ownership.assignSlots(SLOTS, epoch, null), List.of());
-  }
-
-  private void retainRows() {
-    SlotOwnership released = source.slots.ownership().assignSlots(SLOTS, 1, TARGET);
-    setSourceOwnership(released.withMove(RUNNING_MOVE.withStep(SlotMove.Step.RELEASED)));
-    setTargetEpoch(SlotAssignment.startGeneration(1, 1));
-  }
-
-  private void disputeReleasedSlots() {
-    retainRows();
-    disputeAtTarget(SLOTS);
-  }
-
-  private void claimSlotsOfTarget() {
-    SlotSet claimed = SlotSet.ofRange(6000, 6009);
-    long epoch = SlotAssignment.computeAdoptionEpoch(0);
-    setSourceOwnership(source.slots.ownership().assignSlots(claimed, epoch, null));
-    disputeAtTarget(claimed);
-  }
-
-  private void disputeSlotsThatBothHaveClaimed() {
-    long firstEpoch = SlotAssignment.computeAdoptionEpoch(0);
-    long secondEpoch = SlotAssignment.computeAdoptionEpoch(firstEpoch);
-    assignAtTarget(firstEpoch, null);
-    SlotOwnership ownership = source.slots.ownership().assignSlots(SLOTS, secondEpoch, null);
-    source.slots = new SlotsReport(SOURCE, true, ownership, List.of(), false, SLOTS);
-  }
-
-  private String describeProblem(Problem.Kind kind) {
-    return cluster.client.getStatus().problems().stream()
-        .filter(problem -> problem.kind() == kind)
-        .findFirst()
-        .orElseThrow()
-        .reason();
-  }
-
-  private void disputeAtTarget(SlotSet slots) {
-    FakeProcess target = cluster.getProcess("orders-1-0");
-    target.slots = new SlotsReport(TARGET, true, target.slots.ownership(), List.of(), false, slots);
-  }
-
   private void emptyTarget() {
     SlotSet slots = new SlotSet(cluster.config.getLayout().getInitialSlots(TARGET));
-    setSourceOwnership(source.slots.ownership().assignSlots(slots, 1, null));
+    setSourceOwnership(source.slots.ownership().assignSlots(slots, SlotEpoch.fromLong(1), null));
     cluster.getProcess("orders-1-0").slots =
         new SlotsReport(TARGET, true, SlotOwnership.createInitial(List.of()), List.of());
   }
@@ -597,7 +463,8 @@ class SlotOperationsTest {
 
   private void assignAtTarget(long epoch, @Nullable GroupId recipient) {
     FakeProcess target = cluster.getProcess("orders-1-0");
-    SlotOwnership ownership = target.slots.ownership().assignSlots(SLOTS, epoch, recipient);
+    SlotOwnership ownership =
+        target.slots.ownership().assignSlots(SLOTS, SlotEpoch.fromLong(epoch), recipient);
     target.slots = new SlotsReport(TARGET, true, ownership, List.of());
   }
 

@@ -186,7 +186,7 @@ class GroupAnalysisTest {
         .extracting(Problem::kind)
         .containsExactly(Problem.Kind.UNAVAILABLE);
     assertThat(status.groups().getFirst().advice())
-        .contains("claim-slots --config CONFIG --group 0 --lost-group");
+        .contains("Then run: rejoindb assign-slots --config CONFIG");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.rejoindb.backup.archive.GroupArchive;
 import io.rejoindb.backup.archive.OwnershipEvent;
 import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
 import io.rejoindb.config.SlotCoverage;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
@@ -29,7 +30,7 @@ import java.util.TreeMap;
  */
 final class LatestCut {
   /** A change of the owner of a slot, at {@code eventIndex} in the events of {@code group}. */
-  private record OwnerChange(GroupId group, int eventIndex, long epoch) {}
+  private record OwnerChange(GroupId group, int eventIndex, SlotEpoch epoch) {}
 
   private final RestorePoint backup;
   private final Map<GroupId, ArchiveEnd> endByGroup = new TreeMap<>();
@@ -110,7 +111,7 @@ final class LatestCut {
       }
     });
     return changes.stream()
-        .max(Comparator.comparingLong(OwnerChange::epoch))
+        .max(Comparator.comparing(OwnerChange::epoch))
         .orElseThrow(() ->
             new AdminException(
                 "slot %d has no single owner in %s or its archive"

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.backup.ArchivedCluster;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import java.io.IOException;
@@ -58,7 +59,10 @@ class ArchiveCoverageTest {
     cluster.moveSlots(SLOTS, source, target, 1, 1.01);
     pollGroups(0, source);
     coverage.recordOwnership(
-        source.archive, source.getOwnership().assignSlots(NEXT_SLOTS, 1, target.archive.group()));
+        source.archive,
+        source
+            .getOwnership()
+            .assignSlots(NEXT_SLOTS, SlotEpoch.fromLong(1), target.archive.group()));
 
     pollGroups(2, source, target);
 
@@ -68,19 +72,20 @@ class ArchiveCoverageTest {
 
   @Test
   void twoOwnersAreAGapUntilOneReleasesTheSlots() throws IOException {
-    target.setOwnership(target.getOwnership().assignSlots(SLOTS, 1, null), 1);
+    target.setOwnership(target.getOwnership().assignSlots(SLOTS, SlotEpoch.fromLong(1), null), 1);
     pollGroups(0, source, target);
     pollGroups(2, source, target);
     assertThat(coverage.findGapSlots()).isEqualTo(SLOTS);
 
-    source.setOwnership(source.getOwnership().assignSlots(SLOTS, 1, target.archive.group()), 3);
+    source.setOwnership(
+        source.getOwnership().assignSlots(SLOTS, SlotEpoch.fromLong(1), target.archive.group()), 3);
     pollGroups(3, source);
     assertThat(coverage.isExact()).isTrue();
   }
 
   @Test
   void aSecondOwnerIsAGapAlthoughTheEarlierOwnerNeverAnswers() throws IOException {
-    target.setOwnership(target.getOwnership().assignSlots(SLOTS, 1, null), 1);
+    target.setOwnership(target.getOwnership().assignSlots(SLOTS, SlotEpoch.fromLong(1), null), 1);
 
     pollGroups(0, target);
     pollGroups(11, target);

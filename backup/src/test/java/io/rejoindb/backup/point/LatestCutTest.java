@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.backup.ArchivedCluster;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
@@ -57,7 +58,8 @@ class LatestCutTest {
 
   @Test
   void aReleaseWithoutItsAcquisitionIsUndone() throws IOException {
-    source.setOwnership(source.getOwnership().assignSlots(MOVED_SLOTS, 1, new GroupId(1)), 5);
+    source.setOwnership(
+        source.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(1), new GroupId(1)), 5);
 
     assertThat(restoreKeys()).containsExactly("{b}first", "{a}late");
     assertThat(cluster.getPoints().selectGroupEnd(new GroupId(0)).findOwners(MOVED_SLOTS))
@@ -66,9 +68,12 @@ class LatestCutTest {
 
   @Test
   void anAcquisitionWithoutItsReleaseIsUndoneWithTheMovesThatFollow() throws IOException {
-    target.setOwnership(target.getOwnership().assignSlots(MOVED_SLOTS, 1, null), 5);
-    target.setOwnership(target.getOwnership().assignSlots(MOVED_SLOTS, 2, new GroupId(2)), 102);
-    other.setOwnership(other.getOwnership().assignSlots(MOVED_SLOTS, 2, null), 103);
+    target.setOwnership(
+        target.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(1), null), 5);
+    target.setOwnership(
+        target.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(2), new GroupId(2)), 102);
+    other.setOwnership(
+        other.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(2), null), 103);
     other.writeKey("{b}second", 104).archiveAt(105);
 
     assertThat(restoreKeys()).containsExactly("{b}first", "{a}late");

@@ -12,6 +12,7 @@ import io.rejoindb.backup.point.RestorePoint;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -175,8 +176,10 @@ class MovedSlotsRestoreTest {
     GroupId laterGroup = new GroupId(3);
     ArchivedCluster.Group source = cluster.getGroup(0);
     ArchivedCluster.Group target = cluster.getGroup(1);
-    source.setOwnership(source.getOwnership().assignSlots(MOVED_SLOTS, 1, laterGroup), 3);
-    target.setOwnership(target.getOwnership().assignSlots(MOVED_SLOTS, 2, null), 5);
+    source.setOwnership(
+        source.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(1), laterGroup), 3);
+    target.setOwnership(
+        target.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(2), null), 5);
     archiveAllGroups(10);
 
     ClusterLayout layout = restoreConfig(Ports.DEFAULT_BASE_PORT).getLayout();

@@ -4,7 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.operation.ForcedRecovery.Outcome;
-import io.rejoindb.admin.operation.SlotClaims;
+import io.rejoindb.admin.slots.AssignmentReport;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.ConfigException;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ForceRecoverCommand implements Callable<Integer> {
 
-  record Result(List<Outcome> groups, String slotProblems) {}
+  record Result(List<Outcome> groups, AssignmentReport slots) {}
 
   @Mixin ClusterOptions cluster;
   @Mixin ReportOptions report;
@@ -78,10 +78,9 @@ public final class ForceRecoverCommand implements Callable<Integer> {
           "no group reports that it needs a forced recovery; see status, or name one with --group");
     }
     List<Outcome> outcomes = recovery.recoverGroups(selectedGroups, timeout, report::printProgress);
-    String slotProblems = SlotClaims.describeRecovery(client, selectedGroups);
-    report.printReport(
-        new Result(outcomes, slotProblems.strip()),
-        outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")) + slotProblems);
+    String details = outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n"));
+    AssignmentReport slots = recovery.assignSlots(outcomes, report.createPoller(timeout));
+    report.printReport(new Result(outcomes, slots), details + "\n" + slots.toText());
     return 0;
   }
 }

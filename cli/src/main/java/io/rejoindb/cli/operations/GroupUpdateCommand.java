@@ -2,6 +2,8 @@ package io.rejoindb.cli.operations;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.operation.GroupUpdater;
+import io.rejoindb.admin.slots.AssignmentReport;
+import io.rejoindb.admin.slots.SlotAssigner;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.Quantities;
@@ -39,10 +41,15 @@ public abstract class GroupUpdateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-      GroupUpdater.finalizeUpgrade(cluster.openClient(), report.createPoller(timeout));
+      AdminClient client = cluster.openClient();
+      GroupUpdater.finalizeUpgrade(client, report.createPoller(timeout));
+      String text = "Every group has format " + GroupFormat.LATEST + ".";
+      // A group that was recovered during the upgrade waits for this format.
+      AssignmentReport slots =
+          SlotAssigner.confirmRecoveredGroups(client, text, report.createPoller(timeout));
       report.printReport(
           new ActiveFormat(GroupFormat.LATEST),
-          "Every group has format " + GroupFormat.LATEST + ".");
+          slots.changes().isEmpty() ? text : text + "\n" + slots.toText());
       return 0;
     }
   }

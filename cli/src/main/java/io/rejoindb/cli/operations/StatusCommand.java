@@ -1,7 +1,7 @@
 package io.rejoindb.cli.operations;
 
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.admin.operation.SlotClaims;
+import io.rejoindb.admin.slots.CoverageCheck;
 import io.rejoindb.admin.status.ClusterStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.cli.options.ClusterOptions;
@@ -47,7 +47,7 @@ public final class StatusCommand implements Callable<Integer> {
             + StatusText.formatTokenWindowAdvice(
                 status, client.getConfig().get(Settings.TOKEN_WINDOW)));
     if (check && status.isHealthy() && groups.isEmpty()) {
-      SlotClaims.requireExactCoverage(client);
+      CoverageCheck.requireExactCoverage(client);
     }
     return check && !status.isHealthy() ? 1 : 0;
   }

@@ -1,11 +1,11 @@
 package io.rejoindb.cli.operations;
 
 import io.rejoindb.admin.AdminClient;
-import io.rejoindb.admin.operation.SlotClaims;
 import io.rejoindb.admin.operation.StateVerifier;
 import io.rejoindb.admin.operation.StateVerifier.GroupDigests;
 import io.rejoindb.admin.operation.StateVerifier.MemberDigest;
 import io.rejoindb.admin.operation.StateVerifier.Verdict;
+import io.rejoindb.admin.slots.CoverageCheck;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.SlotCoverage;
@@ -61,7 +61,7 @@ public final class VerifyCommand implements Callable<Integer> {
     return coverage == null
         ? "%nThe owners of the slots are UNKNOWN, because a group has no confirmed leader. Run status."
             .formatted()
-        : SlotClaims.describeProblems(coverage);
+        : CoverageCheck.describeProblems(coverage);
   }
 
   private static String formatText(List<GroupDigests> results) {

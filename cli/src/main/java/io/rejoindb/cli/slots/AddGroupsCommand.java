@@ -1,6 +1,7 @@
 package io.rejoindb.cli.slots;
 
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.bootstrap.BootstrapFile;
 import io.rejoindb.admin.operation.GroupAdder;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.cli.options.ClusterOptions;
@@ -92,7 +93,7 @@ public final class AddGroupsCommand implements Callable<Integer> {
             report.createPoller(timeout));
     ClusterLayout layout = client.getConfig().getLayout();
     List<GroupId> groups =
-        GroupAdder.findPendingBatch(client.getConfig())
+        BootstrapFile.findPendingBatch(client.getConfig())
             .map(GroupBatch::getGroups)
             .orElse(List.of());
     List<MemberName> names = layout.getProcesses(groups);

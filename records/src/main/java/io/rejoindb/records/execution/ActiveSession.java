@@ -10,14 +10,10 @@ public final class ActiveSession {
   public final SessionContext context;
   public final WriteExecutor executor;
 
-  /** Whether requests must wait until the executor knows the disputed slots. */
-  public final boolean mayHaveDisputes;
-
   private final Map<TaskLoop, ReadBarrier> barriersByLoop = new ConcurrentHashMap<>();
 
-  ActiveSession(
-      SessionContext context, Consumer<WriterHandle> writerListener, boolean mayHaveDisputes) {
-    this.mayHaveDisputes = mayHaveDisputes;
+  ActiveSession(SessionContext context, Consumer<WriterHandle> writerListener) {
+
     this.context = context;
     executor = new WriteExecutor(context, writerListener);
   }

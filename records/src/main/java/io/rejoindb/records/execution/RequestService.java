@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
@@ -18,9 +17,7 @@ import io.rejoindb.store.state.GroupState;
 import io.rejoindb.store.state.RowStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +33,6 @@ public final class RequestService {
   private final Consumer<Throwable> failureHandler;
   private volatile @Nullable ActiveSession activeSession;
   private volatile @Nullable CommittedState endedState;
-  private BooleanSupplier disputeCheck = () -> false;
   private Consumer<WriterHandle> writerListener = _ -> {};
 
   /**
@@ -62,13 +58,6 @@ public final class RequestService {
   /** Makes later sessions call {@code listener} on the writer's loop, before their first entry. */
   public synchronized void setWriterListener(Consumer<WriterHandle> listener) {
     writerListener = listener;
-  }
-
-  /**
-   * Makes a later session hold requests until its writer listener has run, if {@code check} holds.
-   */
-  public synchronized void setDisputeCheck(BooleanSupplier check) {
-    disputeCheck = check;
   }
 
   /** Starts to execute requests under {@code session}. */
@@ -98,8 +87,7 @@ public final class RequestService {
                 writerLoop,
                 workers,
                 onFailure),
-            writerListener,
-            disputeCheck.getAsBoolean());
+            writerListener);
     activeSession = started;
     started.executor.start();
   }
@@ -153,23 +141,15 @@ public final class RequestService {
     return current == null ? endedState : current.context.committed();
   }
 
-  /** Returns the committed, confirmed and undisputed ranges, or none unless this replica serves. */
+  /** Returns the committed and confirmed ranges, or none unless this replica serves. */
   public List<SlotAssignment> listServedRanges() {
     ActiveSession current = activeSession;
     SlotOwnership ownership = current == null ? null : current.context.committed().findOwnership();
     if (current == null || ownership == null || ownership.needsConfirmation()) {
       return List.of();
     }
-    SlotSet disputed = current.executor.getDisputedSlots();
-    return ownership.assignments().stream()
-        .filter(SlotAssignment::isOwned)
-        .flatMap(owned ->
-            disputed.isEmpty()
-                ? Stream.of(owned)
-                : new SlotSet(List.of(owned.slots()))
-                    .subtract(disputed).ranges().stream()
-                        .map(range -> new SlotAssignment(range, owned.epoch(), null)))
-        .toList();
+
+    return ownership.assignments().stream().filter(SlotAssignment::isOwned).toList();
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */

@@ -16,6 +16,11 @@ public interface ServingPort extends ExecutionListener {
   /** Calls {@code Replica.confirmRead}. */
   void confirmRead(ServingSession session, ReadCallback callback);
 
+  /** Calls {@code Replica.syncCommitPosition}. The default is for a host without other groups. */
+  default void syncCommitPosition(ServingSession session, ReadCallback callback) {
+    confirmRead(session, callback);
+  }
+
   /** Returns whether the process mostly waits for a CPU. */
   default boolean isCpuSaturated() {
     return false;

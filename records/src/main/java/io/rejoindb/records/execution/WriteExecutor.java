@@ -1,7 +1,6 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.platform.concurrent.EarliestTimer;
 import io.rejoindb.platform.concurrent.TaskLoop;
@@ -54,17 +53,12 @@ public final class WriteExecutor {
     overdueCheckNanos = loop.getNanos();
   }
 
-  // Any thread may call the next six methods.
+  // Any thread may call the next five methods.
 
   /** Returns the ownership after all executed requests, or null until the state has been read. */
   public @Nullable SlotOwnership findOwnership() {
     WriterHandle current = handle;
     return current == null ? null : current.findOwnership();
-  }
-
-  public SlotSet getDisputedSlots() {
-    WriterHandle current = handle;
-    return current == null ? SlotSet.EMPTY : current.getDisputedSlots();
   }
 
   void start() {

@@ -1,10 +1,10 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
+import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.request.InternalRequests;
@@ -30,8 +30,6 @@ public final class WriterHandle {
 
   /** Omits the intermediate states of a task, in one of which a slot may have no owner. */
   private volatile @Nullable SlotOwnership publishedOwnership;
-
-  private volatile SlotSet disputedSlots = SlotSet.EMPTY;
 
   WriterHandle(
       SessionContext context,
@@ -98,16 +96,6 @@ public final class WriterHandle {
     closeListener = listener;
   }
 
-  /** Holds the later requests for {@code slots}, which another group seems to own too. */
-  public void setDisputedSlots(SlotSet slots) {
-    disputedSlots = slots;
-  }
-
-  /** Any thread may call it. */
-  public SlotSet getDisputedSlots() {
-    return disputedSlots;
-  }
-
   public TaskQueue openQueue() {
     return new TaskQueue();
   }
@@ -131,6 +119,25 @@ public final class WriterHandle {
   public void addCommitAction(Consumer<LogIndex> action) {
     publishOwnership();
     builder.getOpenProposal().addCommitAction(index -> runCallback(() -> action.accept(index)));
+  }
+
+  /** Runs {@code action} once no recovery can lose the entries that have committed so far. */
+  public void syncCommitPosition(Runnable action) {
+    context
+        .port()
+        .syncCommitPosition(
+            context.session(),
+            new ReadCallback() {
+              @Override
+              public void onConfirmed(LogIndex index) {
+                execute(action);
+              }
+
+              @Override
+              public void onRejected() {
+                // The session has ended, and the next leader syncs again.
+              }
+            });
   }
 
   public void runAfterApply(LogIndex index, Runnable action) {

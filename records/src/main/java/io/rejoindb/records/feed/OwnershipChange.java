@@ -40,16 +40,21 @@ record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> relea
             .add(new SlotAssignment(range, assignment.epoch(), assignment.recipient()));
       }
     }
-    checkNoYield(ownership, collectSlots(change.released));
+    checkNoLoss(ownership, slots, collectSlots(change.released));
     return change;
   }
 
-  /** The recipient of yielded slots does not continue the records that the consumer has. */
-  private static void checkNoYield(SlotOwnership ownership, SlotSet releasedSlots) {
-    if (ownership.listMoves(releasedSlots).stream().anyMatch(SlotMove::isYielded)) {
+  /** The new owner of slots that left without a move does not continue the consumer's records. */
+  private static void checkNoLoss(SlotOwnership ownership, SlotSet slots, SlotSet releasedSlots) {
+    SlotSet lostSlots =
+        ownership.listMoves(releasedSlots).stream()
+            .filter(SlotMove::isYielded)
+            .map(SlotMove::slots)
+            .reduce(slots.subtract(ownership.selectSlots(_ -> true)), SlotSet::union);
+    if (!lostSlots.isEmpty()) {
       throw new CommandException(
           "CURSORINVALID the cursor is from before the group gave up its copy of slots "
-              + releasedSlots);
+              + lostSlots);
     }
   }
 
@@ -57,19 +62,20 @@ record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> relea
     return new SlotSet(assignments.stream().map(SlotAssignment::slots).toList());
   }
 
-  /** A consumer would wait forever for the release of an adopted range. */
+  /** A consumer would wait forever for the release of a range that a ballot has assigned. */
   void checkNoAdoption() {
-    SlotSet adopted = collectSlots(acquired.stream().filter(SlotAssignment::isAdopted).toList());
+    SlotSet adopted =
+        collectSlots(acquired.stream().filter(range -> range.epoch().isAssigned()).toList());
     if (!adopted.isEmpty()) {
       throw new CommandException(
-          "CURSORINVALID the cursor is from before claim-slots assigned slots " + adopted);
+          "CURSORINVALID the cursor is from before a ballot assigned slots " + adopted);
     }
   }
 
   List<Change> listAcquires() {
     return acquired.stream()
-        .<Change>map(
-            range -> new Change.Acquire(collectSlots(List.of(range)).toBits(), range.epoch()))
+        .<Change>map(range ->
+            new Change.Acquire(collectSlots(List.of(range)).toBits(), range.epoch().toLong()))
         .toList();
   }
 
@@ -81,10 +87,10 @@ record OwnershipChange(List<SlotAssignment> acquired, List<SlotAssignment> relea
     RowKey end = CopyPosition.ofSlot(range.slots().last() + 1).recordKey();
     FeedCursor target =
         new FeedCursor.Handoff(
-            requireNonNull(range.recipient()), range.slots().first(), range.epoch());
+            requireNonNull(range.recipient()), range.slots().first(), range.epoch().toLong());
     return new Change.Release(
         collectSlots(List.of(range)).toBits(),
-        range.epoch(),
+        range.epoch().toLong(),
         copy == null || copy.recordKey().compareTo(end) >= 0,
         target.group().value(),
         FeedCursorCodec.formatCursor(target));

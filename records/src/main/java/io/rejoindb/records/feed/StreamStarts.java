@@ -98,10 +98,10 @@ public final class StreamStarts {
   public static ChangeBatch resolveHandoff(
       FeedCursor.Handoff handoff, HistoryId historyId, RowReader snapshot) {
     SlotOwnership ownership = OwnershipRows.readOwnership(snapshot, SlotSet.ALL.ranges());
-    if (ownership.getEpoch(handoff.slot()) < handoff.epoch()) {
+    if (ownership.getEpoch(handoff.slot()).toLong() < handoff.epoch()) {
       // The import committed before the release that issued the cursor.
       SlotMove move = ownership.findImport(handoff.slot());
-      if (move == null || move.epoch() != handoff.epoch()) {
+      if (move == null || move.epoch().toLong() != handoff.epoch()) {
         throw new CommandException(
             "CURSORINVALID group %s has lost its import of slot %d in a forced recovery or restore"
                 .formatted(handoff.group(), handoff.slot()));
@@ -114,7 +114,8 @@ public final class StreamStarts {
           List.of());
     }
     Start start =
-        findLatestStart(snapshot, previous -> previous.getEpoch(handoff.slot()) < handoff.epoch());
+        findLatestStart(
+            snapshot, previous -> previous.getEpoch(handoff.slot()).toLong() < handoff.epoch());
     GroupSettings settings = GroupState.read(snapshot).settings();
     // The consumer relies on the acquisition, which follows the cursor's position.
     EntryMark mark = Timeline.readLastMark(snapshot);

@@ -7,7 +7,6 @@ import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.GroupFormat;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.row.CollectionHeader;
@@ -26,7 +25,6 @@ import io.rejoindb.store.state.OwnershipRows;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +54,6 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   boolean hasFlushed;
 
   private boolean startsHistory;
-  private DisputeRow initialDisputeRow = DisputeRow.EMPTY;
-  private Map<GroupId, SlotSet> initialReportedDisputes = Map.of();
   private SlotOwnership ownership;
   private @Nullable Term unloggedTerm;
   private Timeline timeline = new Timeline(List.of(), EntryMark.NONE);
@@ -80,8 +76,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
     isMigrating = LegacyFormat.isMigrating(overlay);
     timeline = Timeline.read(overlay);
-    initialDisputeRow = DisputeRow.readRow(overlay);
-    initialReportedDisputes = ReportedDisputeRow.readRow(overlay);
+
     tokens.startSession();
   }
 
@@ -186,16 +181,6 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Returns whether the session's first entry is the first of a recovered or restored history. */
   public boolean startsHistory() {
     return startsHistory;
-  }
-
-  /** Returns the row as of the start of the session, which needs it before any task runs. */
-  public DisputeRow getInitialDisputeRow() {
-    return initialDisputeRow;
-  }
-
-  /** Returns the {@link ReportedDisputeRow} as of the start of the session. */
-  public Map<GroupId, SlotSet> getInitialReportedDisputes() {
-    return initialReportedDisputes;
   }
 
   /** Returns the ownership in the open entry. */

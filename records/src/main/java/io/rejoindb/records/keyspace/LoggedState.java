@@ -9,6 +9,7 @@ import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.entry.EntryPayload;
 import io.rejoindb.store.rocks.RocksStoreFactory;
+import io.rejoindb.store.state.LegacyDisputeRows;
 import io.rejoindb.store.state.OwnershipRows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,20 +73,17 @@ public final class LoggedState {
     return decodeOwnership(RocksStoreFactory.readRow(disk, directory, OwnershipRows.CONTENT_KEY));
   }
 
-  /** Returns the slots of the {@link DisputeRow}, of which another group may have newer rows. */
+  /**
+   * Returns the slots of the {@link LegacyDisputeRows}, of which another group may have newer rows.
+   */
   public static SlotSet readDisputedSlots(RowReader rows) {
-    return DisputeRow.readRow(rows).getSlots();
+    return LegacyDisputeRows.readSlots(rows);
   }
 
   public static SlotSet readDisputedSlots(LocalDisk disk, String directory) throws IOException {
-    return DisputeRow.decodeRow(RocksStoreFactory.readRow(disk, directory, DisputeRow.KEY))
-        .getSlots();
-  }
-
-  /** Returns the disputed slots after {@code entry}, or null if it does not write their row. */
-  public static @Nullable SlotSet findDisputedSlots(LogEntry entry) {
-    DisputeRow row = DisputeRow.findRow(entry);
-    return row == null ? null : row.getSlots();
+    return LegacyDisputeRows.decodeSlots(
+        RocksStoreFactory.readRow(disk, directory, LegacyDisputeRows.STORED_KEY),
+        RocksStoreFactory.readRow(disk, directory, LegacyDisputeRows.REPORTED_KEY));
   }
 
   private static @Nullable SlotOwnership decodeOwnership(byte @Nullable [] row) {

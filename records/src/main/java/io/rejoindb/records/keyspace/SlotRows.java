@@ -14,6 +14,7 @@ import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
 import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.state.GroupState;
+import io.rejoindb.store.state.LegacyDisputeRows;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -151,6 +152,11 @@ public final class SlotRows {
   public static void raiseLastVersion(KeyspaceWriter target, long sourceLastVersion) {
     KeyspaceMetadata metadata = target.getMetadata();
     metadata.lastVersion = Math.max(metadata.lastVersion, sourceLastVersion);
+  }
+
+  /** See {@link LegacyDisputeRows}. */
+  public static SlotSet readDisputedSlots(KeyspaceWriter keyspace) {
+    return LegacyDisputeRows.readSlots(keyspace.overlay);
   }
 
   public static byte @Nullable [] readRow(KeyspaceWriter keyspace, RowKey key) {

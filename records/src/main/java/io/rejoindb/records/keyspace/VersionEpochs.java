@@ -26,9 +26,6 @@ public final class VersionEpochs {
 
   private static final long OFFSET_MASK = (1L << (EPOCH_SHIFT - 1)) - 1;
 
-  /** Four days of 200,000 writes per second. A range has room for some 300 adoptions. */
-  private static final long MIN_ADOPTION_GAP = 1L << 36;
-
   /** Holds the id of the history that last started a range. */
   private static final RowKey HISTORY_ROW = MetadataRow.VERSION_HISTORY.createKey();
 
@@ -52,19 +49,6 @@ public final class VersionEpochs {
   public static int readEpoch(LocalDisk disk, String directory) throws IOException {
     byte[] row = RocksStoreFactory.readRow(disk, directory, RowKeys.METADATA);
     return getEpoch(KeyspaceMetadata.decode(row).lastVersion);
-  }
-
-  /**
-   * Returns the version after which a group continues when it adopts slots. That is a random point
-   * in the second half of the range of {@code lastVersion}, above those at which a lost owner can
-   * have started in that range. An adoption thus uses no range of its own.
-   */
-  public static long computeAdoptionVersion(long lastVersion, UUID randomId) {
-    long secondHalfStart = ((long) getEpoch(lastVersion) << EPOCH_SHIFT) + OFFSET_MASK + 1;
-    long randomBits = randomId.getLeastSignificantBits();
-    return lastVersion < secondHalfStart
-        ? secondHalfStart + (randomBits & (OFFSET_MASK >>> 2))
-        : lastVersion + MIN_ADOPTION_GAP + Math.floorMod(randomBits, MIN_ADOPTION_GAP);
   }
 
   /**
@@ -126,11 +110,6 @@ public final class VersionEpochs {
     if (term.value() > 1) {
       overlay.putRow(TERM_ROW, ByteBuffer.allocate(Long.BYTES).putLong(term.value()).array());
     }
-  }
-
-  /** Returns the first version of the range after that of {@code version}. */
-  public static long getNextRangeStart(long version) {
-    return (getEpoch(version) + 1L) << EPOCH_SHIFT;
   }
 
   private static int getEpoch(long version) {

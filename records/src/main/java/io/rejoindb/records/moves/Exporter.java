@@ -1,9 +1,7 @@
 package io.rejoindb.records.moves;
 
-import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.execution.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -37,8 +35,6 @@ final class Exporter implements CopyStream.Listener {
 
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long SURVEY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long SURVEY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final MoveContext context;
   private final AtomicLong copiedBytes = new AtomicLong();
@@ -50,7 +46,6 @@ final class Exporter implements CopyStream.Listener {
   private LogIndex moveIndex;
 
   private @Nullable CopyStream stream;
-  private @Nullable GroupSurvey survey;
 
   /** Counts the calls of {@link #stop}, to invalidate earlier replies and timers. */
   private long attemptNumber;
@@ -59,8 +54,8 @@ final class Exporter implements CopyStream.Listener {
   private long lagLimitNanos = INITIAL_LAG_LIMIT_NANOS;
   private boolean isFreezeRequested;
 
-  /** The slots for which a claimant has compared the released rows with its own copy. */
-  private SlotSet comparedSlots = SlotSet.EMPTY;
+  /** Whether no rollback of this group can undo the release any more. */
+  private boolean isReleaseSynced;
 
   Exporter(MoveContext context, SlotMove move) {
     this.context = context;
@@ -129,21 +124,9 @@ final class Exporter implements CopyStream.Listener {
     }
   }
 
-  /**
-   * A claimant has found no conflict with the report of this group, and may adopt {@code slots}.
-   */
-  void recordClaim(SlotSet slots) {
-    if (move.step() == SlotMove.Step.RELEASED) {
-      comparedSlots = comparedSlots.union(slots);
-    }
-  }
-
   void stop() {
     attemptNumber++;
-    if (survey != null) {
-      survey.cancel();
-      survey = null;
-    }
+
     if (stream != null) {
       stream.close();
       stream = null;
@@ -179,11 +162,7 @@ final class Exporter implements CopyStream.Listener {
       contactTarget();
     } else if (frozen.step() == SlotMove.Step.FROZEN
         && state.readyFreezeNumber() == frozen.freezeNumber()) {
-      String dispute = context.findDispute(frozen.slots());
-      if (dispute != null) {
-        onRejected(new MoveReply.Refused(dispute));
-        return;
-      }
+
       context.updateMove(
           frozen, keyspace -> SlotTransfers.releaseSlots(keyspace, frozen, state.keyCount()));
     }
@@ -208,15 +187,15 @@ final class Exporter implements CopyStream.Listener {
   private void contactTarget() {
     stop();
     long attempt = attemptNumber;
-    String dispute = context.findDispute(move.slots());
-    if (move.isYielded()) {
-      surveyOwners();
-    } else if (move.step() == SlotMove.Step.RELEASED) {
-      sendRequest(new MoveRequest.Acquire(move), attempt);
-    } else if (dispute != null) {
-      onRejected(new MoveReply.Refused(dispute));
-    } else {
+    if (move.step() != SlotMove.Step.RELEASED) {
       createImportRequest(context, move, false, request -> sendRequest(request, attempt));
+    } else if (isReleaseSynced) {
+      sendRequest(new MoveRequest.Acquire(move), attempt);
+    } else {
+      context.writer.syncCommitPosition(() -> {
+        isReleaseSynced = true;
+        sendRequest(new MoveRequest.Acquire(move), attempt);
+      });
     }
   }
 
@@ -240,49 +219,10 @@ final class Exporter implements CopyStream.Listener {
       resumeStream();
     } else if (reply == MoveReply.Status.ACQUIRED && current.step() == SlotMove.Step.RELEASED) {
       startDrop(current);
-    } else if (current.step() == SlotMove.Step.RELEASED
-        && (reply == MoveReply.Status.ABSENT || context.port.isRemoved(current.peer()))) {
-      surveyOwners();
+
     } else {
       onRejected(reply);
     }
-  }
-
-  /** Only an owner's answer leads to a deletion, so the survey need not wait for any group. */
-  private void surveyOwners() {
-    retryAfter(SURVEY_TIMEOUT_NANOS);
-    survey = new GroupSurvey(context, move.slots(), _ -> true, this::dropIfOwnedElsewhere);
-    survey.startRound();
-  }
-
-  /**
-   * No import will complete, so the rows stay for a claim until other groups own the slots, in an
-   * epoch that continues the rows. Otherwise they stay until {@link RetainedRows} deletes them.
-   */
-  private void dropIfOwnedElsewhere(List<MoveReply.Report> reports) {
-    SlotSet ownedElsewhere =
-        reports.stream()
-            .map(MoveReply.Report::ownership)
-            .filter(ownership -> !ownership.needsConfirmation())
-            .map(this::findSupersededSlots)
-            .reduce(SlotSet.EMPTY, SlotSet::union);
-    if (ownedElsewhere.containsAll(move.slots())) {
-      startDrop(move);
-    } else {
-      retryAfter(SURVEY_INTERVAL_NANOS);
-    }
-  }
-
-  private SlotSet findSupersededSlots(SlotOwnership owner) {
-    long rowEpoch = move.getRowEpoch();
-    return owner
-        .selectSlots(assignment -> SlotAssignment.continuesRows(assignment.epoch(), rowEpoch))
-        .union(
-            owner
-                .selectSlots(assignment ->
-                    assignment.epoch() >= rowEpoch && SlotAssignment.isVerified(rowEpoch))
-                .intersect(comparedSlots))
-        .intersect(owner.getOwnedSlots());
   }
 
   private void startDrop(SlotMove released) {

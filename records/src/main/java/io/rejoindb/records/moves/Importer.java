@@ -84,9 +84,7 @@ final class Importer {
     AtomicBoolean isAccepted = new AtomicBoolean();
     queue.addTask(keyspace -> isAccepted.set(tryBeginBatch(keyspace, copy)));
     Predicate<KeyspaceWriter> isActive =
-        keyspace ->
-            keyspace.isDryRun()
-                || (isAccepted.get() && !isStopped && findImport(keyspace, move.id()) != null);
+        keyspace -> keyspace.isDryRun() || (isAccepted.get() && findActiveImport(keyspace) != null);
     // Changes and tokens may be repeated, so they need not be in the entry that has the position.
     addTasks(copy.batch().changedRows(), isActive, this::applyChanges);
     addTasks(
@@ -121,10 +119,15 @@ final class Importer {
             .toList());
   }
 
+  private @Nullable SlotMove findActiveImport(KeyspaceWriter keyspace) {
+    return isStopped || !keyspace.getOwnership().canMoveSlots()
+        ? null
+        : findImport(keyspace, move.id());
+  }
+
   private boolean tryBeginBatch(KeyspaceWriter keyspace, MoveRequest.Copy copy) {
-    SlotMove current = findImport(keyspace, move.id());
-    if (isStopped
-        || current == null
+    SlotMove current = findActiveImport(keyspace);
+    if (current == null
         || !Objects.equals(copy.from(), ImportRows.readPosition(keyspace, move.id()))) {
       return false;
     }
@@ -199,7 +202,7 @@ final class Importer {
             || !source
                 .selectSlots(assignment ->
                     context.group.equals(assignment.recipient())
-                        && assignment.epoch() == move.epoch())
+                        && assignment.epoch().equals(move.epoch()))
                 .intersects(current.slots()));
   }
 }

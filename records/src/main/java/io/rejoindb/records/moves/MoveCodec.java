@@ -1,6 +1,7 @@
 package io.rejoindb.records.moves;
 
-import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupId;
@@ -14,6 +15,7 @@ import io.rejoindb.records.keyspace.TokenTable;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.state.OwnershipRows;
+import java.util.List;
 
 /**
  * The encoding of {@link MoveRequest}s and {@link MoveReply}s: a type byte, and then the fields.
@@ -187,16 +189,19 @@ public final class MoveCodec {
     out.writeInt(report.group().value());
     out.writeUuid(report.history().value());
     OwnershipRows.encodeOwnership(out, report.ownership());
-    out.writeList(report.claimedSlots().ranges(), OwnershipRows::encodeRange);
-    out.writeLong(report.lastVersion());
+    // Peer protocol 3 has the slots and the version of a claim here.
+    out.writeList(List.<SlotRange>of(), OwnershipRows::encodeRange);
+    out.writeLong(0);
   }
 
   private static MoveReply.Report readReport(Decoder in) {
+    GroupId group = new GroupId(in.readInt());
+    HistoryId history = new HistoryId(in.readUuid());
+    SlotOwnership ownership = OwnershipRows.decodeOwnership(in);
+    // A claimant of peer protocol 3 is treated as a group that waits for a ballot.
+    boolean isClaiming = !in.readList(OwnershipRows::decodeRange).isEmpty();
+    var _ = in.readLong();
     return new MoveReply.Report(
-        new GroupId(in.readInt()),
-        new HistoryId(in.readUuid()),
-        OwnershipRows.decodeOwnership(in),
-        new SlotSet(in.readList(OwnershipRows::decodeRange)),
-        in.readLong());
+        group, history, isClaiming ? ownership.withNeedsConfirmation(true) : ownership);
   }
 }

@@ -1,19 +1,15 @@
 package io.rejoindb.records.moves;
 
-import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.execution.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,20 +22,6 @@ final class MoveContext {
   private final Runnable onOwnershipChanged;
   private SlotOwnership committedOwnership;
   private LogIndex committedIndex;
-
-  /** The slots that this leader is trying to adopt. */
-  SlotSet claimedSlots = SlotSet.EMPTY;
-
-  /**
-   * The version after which a confirmation, or the adoption of {@link #claimedSlots}, will
-   * continue, or 0.
-   */
-  long reservedVersion;
-
-  /** Whether the log has a {@link Retirement}. Any thread may read it. */
-  volatile boolean isRetired;
-
-  private int storedGroupIdLimit;
 
   MoveContext(GroupId group, MovePort port, WriterHandle writer, Runnable onOwnershipChanged) {
     this.group = group;
@@ -87,11 +69,22 @@ final class MoveContext {
     writer
         .openQueue()
         .addTask(keyspace -> {
-          if (expected.equals(keyspace.getOwnership().findMove(expected.id()))) {
+          SlotOwnership own = keyspace.getOwnership();
+          if (own.canMoveSlots() && expected.equals(own.findMove(expected.id()))) {
             update.accept(keyspace);
             runAfterCommit(() -> {});
           }
         });
+  }
+
+  /** As {@link #commitStep}, but skips {@code step} in a group that is locked or unconfirmed. */
+  void commitMoveStep(Function<KeyspaceWriter, MoveReply> step, Consumer<MoveReply> onCommitted) {
+    commitStep(
+        keyspace ->
+            keyspace.getOwnership().canMoveSlots()
+                ? step.apply(keyspace)
+                : MoveReply.Status.UNAVAILABLE,
+        onCommitted);
   }
 
   /** Must end each task that changes the ownership. */
@@ -115,71 +108,36 @@ final class MoveContext {
     port.findLeastFreeSpace(space -> writer.execute(() -> callback.accept(space)));
   }
 
-  int getGroupIdLimit() {
-    return Math.max(storedGroupIdLimit, port.getGroupIdLimit());
-  }
-
-  /** Merges {@link #getGroupIdLimit} with the one in the log. */
-  void storeGroupIdLimit(Runnable onCommitted) {
-    commitStep(
-        keyspace -> GroupIdLimitRow.raiseLimit(keyspace, getGroupIdLimit()),
-        limit -> {
-          storedGroupIdLimit = limit;
-          onCommitted.run();
-        });
-  }
-
-  /** Returns the ranges that other groups have last published as their own. */
-  List<SlotClaim> listOwnerHints() {
-    return port.listOwnerHints().stream().filter(hint -> !hint.owner().equals(group)).toList();
-  }
-
-  /** Returns the ranges that other groups have released after the skipping of a lost group. */
-  List<SlotClaim> listReleaseHints() {
-    return port.listReleaseHints().stream().filter(hint -> !hint.owner().equals(group)).toList();
-  }
-
-  List<SlotClaim> listAllHints() {
-    return Stream.concat(listOwnerHints().stream(), listReleaseHints().stream()).toList();
-  }
-
   MoveRequest.Survey createSurvey() {
-    return new MoveRequest.Survey(createReport(reservedVersion));
+    return new MoveRequest.Survey(createReport(committedOwnership));
   }
 
-  MoveReply.Report createReport(long lastVersion) {
-    return new MoveReply.Report(group, getHistory(), committedOwnership, claimedSlots, lastVersion);
+  MoveReply.Report createReport(SlotOwnership ownership) {
+    return new MoveReply.Report(group, getHistory(), ownership);
   }
 
-  /** Returns why this group takes no part in a move of {@code slots} to {@code target}, or null. */
-  @Nullable String findMoveRefusal(GroupId target, SlotSet slots) {
-    if (port.isRemoved(target)) {
-      return "group %s was removed; update the group-changes file".formatted(target);
+  /** Returns why this group cannot start a move to {@code target}, or null. */
+  @Nullable String findExportRefusal(GroupId target) {
+    SlotOwnership own = writer.getKeyspace().getOwnership();
+    String formatRefusal = findFormatRefusal();
+    if (formatRefusal != null) {
+      return formatRefusal;
     }
-    String dispute = findDispute(slots);
-    return dispute != null ? dispute : findRefusal();
-  }
-
-  /** Returns which of {@code slots} another group owns too, or null if there are none. */
-  @Nullable String findDispute(SlotSet slots) {
-    SlotSet disputed = writer.getDisputedSlots().intersect(slots);
-    return disputed.isEmpty()
+    if (!own.canMoveSlots() || !own.ballotState().hasAssignment()) {
+      return "group %s waits for a ballot; run assign-slots".formatted(group);
+    }
+    return own.ballotState().groups().contains(target)
         ? null
-        : "another group owns slots %s too; run verify".formatted(disputed);
+        : "group %s was removed, or its add-groups has not finished".formatted(target);
   }
 
-  /** Returns why this group can be neither a source nor a target now, or null. */
-  @Nullable String findRefusal() {
+  /** Returns why this group's format has no ballots, or null. */
+  @Nullable String findFormatRefusal() {
     KeyspaceWriter keyspace = writer.getKeyspace();
-    if (!keyspace.getFormat().isAtLeast(GroupFormat.SLOT_TAGS)) {
-      return "group %s has format %s, and a move needs format %s; run finalize-upgrade"
-          .formatted(group, keyspace.getFormat(), GroupFormat.SLOT_TAGS);
+    if (!keyspace.getFormat().isAtLeast(GroupFormat.V6)) {
+      return "group %s has format %s, and needs format %s; run finalize-upgrade"
+          .formatted(group, keyspace.getFormat(), GroupFormat.V6);
     }
-    if (keyspace.isMigrating()) {
-      return "group %s is still migrating to format %s".formatted(group, GroupFormat.SLOT_TAGS);
-    }
-    return keyspace.getOwnership().needsConfirmation()
-        ? "group %s has not confirmed its slots since its recovery".formatted(group)
-        : null;
+    return keyspace.isMigrating() ? "group %s is still migrating its rows".formatted(group) : null;
   }
 }

@@ -1,9 +1,7 @@
 package io.rejoindb.records.moves;
 
-import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -17,27 +15,6 @@ public interface MovePort {
    *     MoveReply.Status#UNAVAILABLE} if there is no reply
    */
   void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback);
-
-  /** Returns one more than the highest group id of which this process has learned. */
-  int getGroupIdLimit();
-
-  /** Makes {@link #getGroupIdLimit} at least {@code limit} until this process ends. */
-  void raiseGroupIdLimit(int limit);
-
-  /** Returns whether this process's configuration has removed {@code group}. */
-  boolean isRemoved(GroupId group);
-
-  /**
-   * Returns the ranges that each group has last published as its own, which may be outdated. The
-   * host calls {@link SlotMover#onHintsChanged} after a change.
-   */
-  List<SlotClaim> listOwnerHints();
-
-  /**
-   * Like {@link #listOwnerHints}, for the ranges that each group has released in a generation above
-   * 0. The {@code owner} of each is the releasing group.
-   */
-  List<SlotClaim> listReleaseHints();
 
   UUID drawMoveId();
 

@@ -1,7 +1,6 @@
 package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
@@ -32,16 +31,6 @@ public sealed interface MoveReply {
   /** The target does not take the slots. */
   record Refused(String reason) implements MoveReply {}
 
-  /**
-   * The slots of {@code group}.
-   *
-   * @param claimedSlots those that its leader is trying to adopt
-   */
-  record Report(
-      GroupId group,
-      HistoryId history,
-      SlotOwnership ownership,
-      SlotSet claimedSlots,
-      long lastVersion)
-      implements MoveReply {}
+  /** The slots of {@code group}. */
+  record Report(GroupId group, HistoryId history, SlotOwnership ownership) implements MoveReply {}
 }

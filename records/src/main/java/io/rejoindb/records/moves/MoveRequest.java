@@ -36,11 +36,7 @@ public sealed interface MoveRequest {
    */
   record Discard(UUID moveId, @Nullable CopyPosition position) implements MoveRequest {}
 
-  /**
-   * Asks for a group's committed ownership, and tells it that of the {@code sender}. If the sender
-   * claims slots, the receiver continues after its {@code lastVersion}. If it confirms its slots,
-   * the receiver stores that version for later claims.
-   */
+  /** Asks the source of an import for its ownership. Peer protocol 3 requires {@code sender}. */
   record Survey(MoveReply.Report sender) implements MoveRequest {}
 
   /** Asks a replica of the sender's own group for its free space. Its host answers. */

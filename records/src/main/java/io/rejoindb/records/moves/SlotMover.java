@@ -2,6 +2,7 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.RequestResult;
@@ -33,21 +34,18 @@ public final class SlotMover {
       RequestResult.reject("the leader has changed; run again");
 
   private final Set<Runnable> pendingFailures = Collections.synchronizedSet(new LinkedHashSet<>());
-  private final MovePort port;
   private volatile @Nullable MoveSession session;
 
   /** Must be created before the first session of {@code service}. */
   public SlotMover(
       RequestService service, GroupId group, List<SlotRange> initialSlots, MovePort port) {
-    this.port = port;
-    service.setDisputeCheck(() -> DisputeMonitor.mayHaveDisputes(port, group));
+
     service.setWriterListener(writer -> {
       writer.getKeyspace().setInitialSlots(initialSlots);
       MoveSession started = new MoveSession(group, port, writer);
       writer.setCloseListener(() -> List.copyOf(pendingFailures).forEach(Runnable::run));
       started.start();
       session = started;
-      started.requestDisputeUpdate();
     });
   }
 
@@ -69,65 +67,12 @@ public final class SlotMover {
     runAction((current, reply) -> current.abortMove(moveId, reply), callback);
   }
 
-  /**
-   * Confirms the slots of a new history and adopts {@code orphanedSlots}, without waiting for
-   * {@code lostGroups}.
-   */
-  public void claimSlots(
-      SlotSet orphanedSlots, List<GroupId> lostGroups, Consumer<RequestResult> callback) {
-    runAction((current, reply) -> current.claimSlots(orphanedSlots, lostGroups, reply), callback);
-  }
-
-  /**
-   * Gives up and deletes the disputed slots whose other owner answers, and serves those of {@code
-   * lostGroups} again.
-   *
-   * @param selectedSlots the only slots whose rows may be deleted; null for all, which is refused
-   *     if it includes served slots or several disputes
-   */
-  public void resolveDisputes(
-      List<GroupId> lostGroups, @Nullable SlotSet selectedSlots, Consumer<RequestResult> callback) {
-    runAction(
-        (current, reply) -> current.resolveDisputes(lostGroups, selectedSlots, reply), callback);
-  }
-
-  /** Resolves the disputes without {@code selectedSlots}. */
-  public void resolveDisputes(List<GroupId> lostGroups, Consumer<RequestResult> callback) {
-    resolveDisputes(lostGroups, null, callback);
-  }
-
-  /** Makes this group refuse all further slots, unless it has slots or a move. */
-  public void retireGroup(Consumer<RequestResult> callback) {
-    runAction(
-        (current, reply) ->
-            current.context.commitStep(
-                keyspace -> Retirement.retireGroup(current.context, keyspace), reply),
-        callback);
-  }
-
-  /** Returns whether this replica's latest session has found the group retired. */
-  public boolean isRetired() {
-    MoveSession current = session;
-    return current != null && current.context.isRetired;
-  }
-
-  /** Returns the slots that this leader refuses because another group may have newer rows. */
-  public SlotSet getDisputedSlots() {
-    MoveSession current = session;
-    return current == null ? SlotSet.EMPTY : current.context.writer.getDisputedSlots();
-  }
-
-  /** See {@link MovePort#raiseGroupIdLimit}. */
-  public void raiseGroupIdLimit(int limit) {
-    port.raiseGroupIdLimit(limit);
-  }
-
-  /** Must be called after each change of {@link MovePort#listOwnerHints}. */
-  public void onHintsChanged() {
-    MoveSession current = session;
-    if (current != null) {
-      current.requestDisputeUpdate();
-    }
+  /** Answers the coordinator of a ballot. */
+  public void handleBallotRequest(BallotRequest request, Consumer<BallotReply> callback) {
+    callSession(
+        (current, reply) -> current.ballotParticipant.handleRequest(request, reply),
+        callback,
+        new BallotReply.Refused(NOT_LEADER.detail()));
   }
 
   /** Returns whether this replica leads, and has applied the entries of all earlier leaders. */

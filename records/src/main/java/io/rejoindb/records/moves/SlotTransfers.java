@@ -1,5 +1,6 @@
 package io.rejoindb.records.moves;
 
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.feed.StreamStarts;
@@ -32,7 +33,7 @@ final class SlotTransfers {
 
   /** Takes {@code slots}, and shows their {@code keyCount} records. */
   static void acquireSlots(
-      MoveContext context, KeyspaceWriter keyspace, SlotSet slots, long epoch, long keyCount) {
+      MoveContext context, KeyspaceWriter keyspace, SlotSet slots, SlotEpoch epoch, long keyCount) {
     StreamStarts.prepareAcquisition(
         keyspace, context.writer.getSession(), context.getCommittedIndex());
     keyspace.setOwnership(keyspace.getOwnership().assignSlots(slots, epoch, null), slots);

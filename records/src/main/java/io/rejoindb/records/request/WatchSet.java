@@ -1,6 +1,7 @@
 package io.rejoindb.records.request;
 
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.records.keyspace.CreationLog;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -33,7 +34,8 @@ public final class WatchSet {
   /** Counts the {@code WATCH} commands before the first one that was not executed. */
   private long executedWatchCount;
 
-  private record WatchedKey(byte[] key, long version, int creationCount, long ownershipEpoch) {}
+  private record WatchedKey(
+      byte[] key, long version, int creationCount, SlotEpoch ownershipEpoch) {}
 
   /** Records a {@code WATCH}, and returns its index. {@code EXEC} aborts unless it is executed. */
   public synchronized long addPendingWatch() {
@@ -102,7 +104,7 @@ public final class WatchSet {
     SlotOwnership ownership = keyspace.getOwnership();
     for (WatchedKey watched : keys.values()) {
       int slot = HashSlots.computeSlot(watched.key);
-      if (!ownership.servesSlot(slot) || ownership.getEpoch(slot) != watched.ownershipEpoch) {
+      if (!ownership.servesSlot(slot) || !ownership.getEpoch(slot).equals(watched.ownershipEpoch)) {
         return true;
       }
       if (keyspace.getVersion(watched.key) != watched.version

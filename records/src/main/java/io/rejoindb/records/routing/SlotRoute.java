@@ -3,7 +3,6 @@ package io.rejoindb.records.routing;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.execution.ActiveSession;
 import io.rejoindb.records.request.Request;
@@ -24,11 +23,7 @@ sealed interface SlotRoute {
   SlotRoute AWAIT_CONFIRMATION =
       new Hold(
           Reply.error(
-              "NOTAPPLIED this group was recovered or restored, and waits for the other groups to confirm its slots; see claim-slots"));
-  SlotRoute AWAIT_OWNERSHIP =
-      new Hold(Reply.error("NOTAPPLIED the new leader has not applied its log yet"));
-  SlotRoute AWAIT_RESOLUTION =
-      new Hold(Reply.error("NOTAPPLIED another group also owns slots of this group; run verify"));
+              "NOTAPPLIED this group was recovered, and waits for a ballot to assign its slots; see status"));
 
   record Execute() implements SlotRoute {}
 
@@ -42,19 +37,13 @@ sealed interface SlotRoute {
       return EXECUTE;
     }
     if (ownership == null) {
-      // Only the executor knows whether the session starts a history, or has disputed slots.
-      if (session.context.session().history().epoch() > 0) {
-        return AWAIT_CONFIRMATION;
-      }
-      return session.mayHaveDisputes ? AWAIT_OWNERSHIP : EXECUTE;
+      // Only the executor knows whether the session starts a history.
+      return session.context.session().history().epoch() > 0 ? AWAIT_CONFIRMATION : EXECUTE;
     }
     if (ownership.needsConfirmation()) {
       return AWAIT_CONFIRMATION;
     }
-    SlotSet disputedSlots = session.executor.getDisputedSlots();
-    if (!disputedSlots.isEmpty() && dependsOnSlots(request, disputedSlots, ownership)) {
-      return AWAIT_RESOLUTION;
-    }
+
     // A feed request reads the group's log, whoever owns the slot of its key.
     if (request.isServedUnder(ownership) || request.findFeedRequest() != null) {
       return EXECUTE;
@@ -69,17 +58,5 @@ sealed interface SlotRoute {
     }
     SlotAssignment assignment = ownership.findAssignment(slot);
     return new Redirect(assignment == null ? null : assignment.recipient());
-  }
-
-  /** A request whose key belongs to another group is redirected, whatever else it would read. */
-  private static boolean dependsOnSlots(Request request, SlotSet slots, SlotOwnership ownership) {
-    int keySlot = request.getKeySlot();
-    return keySlot == Request.NO_SLOT
-        || request.findFeedRequest() != null
-        || slots.contains(keySlot)
-        || (ownership.ownsSlot(keySlot)
-            && (request.getSlot() == Request.NO_SLOT
-                || (request.isWatchedTransaction()
-                    && request.listSlots().stream().anyMatch(slots::contains))));
   }
 }

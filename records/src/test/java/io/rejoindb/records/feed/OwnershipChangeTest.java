@@ -3,6 +3,7 @@ package io.rejoindb.records.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -23,7 +24,8 @@ class OwnershipChangeTest {
                 .mapToObj(index -> new SlotRange(2 * index, 2 * index))
                 .toList());
     SlotOwnership ownership =
-        SlotOwnership.createInitial(SlotSet.ALL.ranges()).assignSlots(evenSlots, 1, new GroupId(1));
+        SlotOwnership.createInitial(SlotSet.ALL.ranges())
+            .assignSlots(evenSlots, SlotEpoch.fromLong(1), new GroupId(1));
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNanos = threads.getCurrentThreadCpuTime();
 

@@ -8,18 +8,15 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.config.AccessRole;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.http.HttpCall;
 import io.rejoindb.http.HttpResult;
-import io.rejoindb.records.RecordService;
 import io.rejoindb.server.node.CoreUnavailableException;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.storage.CorruptLog;
-import io.rejoindb.store.state.GroupState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -135,15 +132,6 @@ public final class HttpRouter {
             "the " + requiredRole.getUserName() + " password is required");
   }
 
-  /** Returns whether a history from this replica's log would not confirm its slots. */
-  private boolean mayServeMovedSlots() {
-    RecordService records = node.findRecordService();
-    GroupState state = records == null ? null : records.findGroupState();
-    return state != null
-        && !state.format().isAtLeast(GroupFormat.SLOT_TAGS)
-        && node.getConfig().getLayout().getGroups().size() > 1;
-  }
-
   private HttpResult runAction(String actionName, HttpCall call) {
     Class<? extends AdminAction> actionType = AdminAction.TYPES_BY_NAME.get(actionName);
     if (actionType == null) {
@@ -154,14 +142,7 @@ public final class HttpRouter {
     AdminAction action = Json.parse(call.body(), actionType);
     String outcome = "outcome unknown";
     try {
-      RequestResult result =
-          action instanceof AdminAction.ForceRecover recovery
-                  && !recovery.hasCheckedSlots()
-                  && mayServeMovedSlots()
-              ? RequestResult.reject(
-                  "the log of %s is older than format %s, and its slots may have moved; run force-recover of this release, which asks the other groups"
-                      .formatted(node.getName(), GroupFormat.SLOT_TAGS))
-              : inspector.callCore(group, action::applyTo);
+      RequestResult result = inspector.callCore(group, action::applyTo);
       if (result.accepted() && action instanceof AdminAction.UpdateGroup update) {
         requireNonNull(node.findRecordService())
             .requestGroupUpdate(update.format(), update.tokenWindowMillis());
@@ -179,7 +160,11 @@ public final class HttpRouter {
             SlotActions.runAction(
                 requireNonNull(requireNonNull(node.findRecordService()).findMover()), slotAction);
       }
-      outcome = (result.accepted() ? "accepted: " : "rejected: ") + result.detail();
+      // A group's report can have a megabyte.
+      outcome =
+          result.accepted() && action instanceof AdminAction.BallotStep
+              ? "accepted"
+              : (result.accepted() ? "accepted: " : "rejected: ") + result.detail();
       return HttpResult.ofJson(result);
     } finally {
       String detail = action + " from " + call.remoteAddress() + ": " + outcome;

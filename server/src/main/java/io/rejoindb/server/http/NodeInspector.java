@@ -87,13 +87,7 @@ final class NodeInspector {
           .forEach((id, byteCount) -> progress.add(new SlotsReport.Progress(id, byteCount)));
     }
     boolean isLeader = node.getView(group).isServing() && records.hasCurrentOwnership();
-    return new SlotsReport(
-        group,
-        isLeader,
-        records.getOwnership(),
-        progress,
-        mover != null && mover.isRetired(),
-        mover != null && isLeader ? mover.getDisputedSlots() : null);
+    return new SlotsReport(group, isLeader, records.getOwnership(), progress);
   }
 
   private ProcessConfiguration getConfiguration() {

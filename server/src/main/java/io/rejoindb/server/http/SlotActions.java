@@ -1,7 +1,9 @@
 package io.rejoindb.server.http;
 
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.records.moves.BallotReply;
 import io.rejoindb.records.moves.SlotMover;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,18 +23,9 @@ final class SlotActions {
       case AdminAction.MoveSlots move ->
           mover.startMove(move.slots(), move.target(), result::complete);
       case AdminAction.AbortMove abort -> mover.abortMove(abort.moveId(), result::complete);
-      case AdminAction.ClaimSlots claim ->
-          mover.claimSlots(claim.orphanedSlots(), claim.lostGroups(), result::complete);
-      case AdminAction.ResolveDisputes resolution ->
-          mover.resolveDisputes(resolution.lostGroups(), resolution.slots(), result::complete);
-      case AdminAction.ResolveSelectedDisputes resolution ->
-          mover.resolveDisputes(
-              resolution.lostGroups(), resolution.decodeSlots(), result::complete);
-      case AdminAction.RetireGroup _ -> mover.retireGroup(result::complete);
-      case AdminAction.AnnounceGroups(int limit) -> {
-        mover.raiseGroupIdLimit(limit);
-        result.complete(RequestResult.accept("the group id limit is at least " + limit));
-      }
+      case AdminAction.BallotStep step ->
+          mover.handleBallotRequest(
+              step.toRequest(), reply -> result.complete(convertReply(reply)));
     }
     return result
         .completeOnTimeout(
@@ -40,5 +33,12 @@ final class SlotActions {
             TIMEOUT_SECONDS,
             TimeUnit.SECONDS)
         .join();
+  }
+
+  private static RequestResult convertReply(BallotReply reply) {
+    return switch (reply) {
+      case BallotReply.Reported(var report) -> RequestResult.accept(Json.format(report));
+      case BallotReply.Refused(String reason) -> RequestResult.reject(reason);
+    };
   }
 }

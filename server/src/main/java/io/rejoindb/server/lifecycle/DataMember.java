@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
-import io.rejoindb.admin.protocol.SlotUsageReport.MoveFormat;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
@@ -14,7 +13,6 @@ import io.rejoindb.connection.session.Authenticator;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
-import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
@@ -52,7 +50,6 @@ import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.identity.IdentityFiles;
 import io.rejoindb.storage.identity.VolumeOwner;
-import io.rejoindb.store.state.GroupState;
 import io.rejoindb.topology.Gossip;
 import io.rejoindb.topology.GossipTraffic;
 import io.rejoindb.topology.Topology;
@@ -109,7 +106,7 @@ final class DataMember implements Member {
     topology =
         new Topology(
             node.getConfig().getLayout(), node.getName(), node.getAddress(), node.getAddressBook());
-    topology.setCurrentOwnershipCheck(records::hasCurrentOwnership);
+
     spreadCache = new LeaderSpreadCache(topology);
     gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
     records.addOwnershipListener(gossip::onOwnershipChanged);
@@ -285,28 +282,7 @@ final class DataMember implements Member {
 
   @Override
   public Optional<SlotUsageReport> measureSlotUsage(boolean includesSizes) {
-    return Optional.of(frontend.measureSlotUsage(includesSizes, readMoveFormat()));
-  }
-
-  private MoveFormat readMoveFormat() {
-    ThreadedReplicaStorage storage = latestStorage;
-    GroupFormat unappliedFormat =
-        storage == null || hasAppliedMoveFormat() ? null : storage.scanUnappliedFormat();
-    // The scan skips the entries that the store applies meanwhile.
-    if (hasAppliedMoveFormat()) {
-      return MoveFormat.PRESENT;
-    }
-    if (unappliedFormat == null) {
-      return MoveFormat.UNKNOWN;
-    }
-    return unappliedFormat.isAtLeast(GroupFormat.SLOT_TAGS)
-        ? MoveFormat.PRESENT
-        : MoveFormat.ABSENT;
-  }
-
-  private boolean hasAppliedMoveFormat() {
-    GroupState state = records.findGroupState();
-    return state != null && state.format().isAtLeast(GroupFormat.SLOT_TAGS);
+    return Optional.of(frontend.measureSlotUsage(includesSizes));
   }
 
   @Override
@@ -427,6 +403,11 @@ final class DataMember implements Member {
     @Override
     public void confirmRead(ServingSession session, ReadCallback callback) {
       requireNonNull(core).confirmRead(session, callback);
+    }
+
+    @Override
+    public void syncCommitPosition(ServingSession session, ReadCallback callback) {
+      requireNonNull(core).syncCommitPosition(session, callback);
     }
 
     @Override

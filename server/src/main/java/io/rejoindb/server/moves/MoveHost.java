@@ -3,7 +3,6 @@ package io.rejoindb.server.moves;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
-import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
@@ -65,7 +64,7 @@ public final class MoveHost implements MovePort {
     this.topology = topology;
     this.records = records;
     SlotMover mover = records.createMover(topology.getOwnGroup(), this);
-    topology.addClaimListener(mover::onHintsChanged);
+
     connector.accept(
         Purpose.MOVE,
         channel ->
@@ -100,31 +99,6 @@ public final class MoveHost implements MovePort {
             callback.accept(reply);
           });
     });
-  }
-
-  @Override
-  public int getGroupIdLimit() {
-    return topology.getGroupIdLimit();
-  }
-
-  @Override
-  public void raiseGroupIdLimit(int limit) {
-    topology.raiseGroupIdLimit(limit);
-  }
-
-  @Override
-  public boolean isRemoved(GroupId group) {
-    return topology.getLayout().isRemoved(group);
-  }
-
-  @Override
-  public List<SlotClaim> listOwnerHints() {
-    return topology.listOwnerHints();
-  }
-
-  @Override
-  public List<SlotClaim> listReleaseHints() {
-    return topology.listReleaseHints();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.rejoindb.server.moves;
 
+import io.rejoindb.config.BallotState;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import java.util.List;
@@ -18,8 +19,17 @@ public final class MoveLogger {
     if (current.needsConfirmation() != previous.needsConfirmation()) {
       log.accept(
           current.needsConfirmation()
-              ? "the new history waits for all other groups to confirm its slots"
+              ? "the new history waits for a ballot to assign its slots"
               : "the new history owns slots " + current.getOwnedSlots());
+    }
+    BallotState state = current.ballotState();
+    if (!state.lock().equals(previous.ballotState().lock())
+        || state.isLocked() != previous.ballotState().isLocked()) {
+      log.accept(
+          "ballot %d has %s"
+              .formatted(
+                  state.lock().number(),
+                  state.isLocked() ? "locked the group" : "assigned the slots"));
     }
     for (SlotMove move : current.moves()) {
       if (!move.equals(previous.findMove(move.id()))) {

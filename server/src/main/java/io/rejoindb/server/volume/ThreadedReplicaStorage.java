@@ -10,7 +10,6 @@ import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.Volume;
-import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -129,18 +128,6 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   public VolumeVerifier getVerifier() {
     return verifier;
-  }
-
-  /** See {@link Volume#scanUnappliedFormat}. Returns null once the storage has stopped. */
-  public @Nullable GroupFormat scanUnappliedFormat() {
-    try {
-      return supervisor.isStopped() ? null : volume.scanUnappliedFormat();
-    } catch (ImageUnavailableException _) {
-      return null;
-    } catch (IOException failure) {
-      supervisor.fail(failure);
-      return null;
-    }
   }
 
   public StorageMetrics getMetrics() {

@@ -3,7 +3,6 @@ package io.rejoindb.server.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MemberName;
@@ -113,10 +112,7 @@ class CorruptRecoverySourceTest {
   }
 
   private String forceRecovery(Set<MemberName> lostMembers) {
-    return new ForcedRecovery(cluster.getAdmin(), lostMembers)
-        .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {})
-        .getFirst()
-        .detail();
+    return InProcessCluster.forceRecovery(cluster.getAdmin(), lostMembers, _ -> {});
   }
 
   static void damageFiles(Path parent, String glob, long offset) throws IOException {

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.ProcessGateway;
-import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.Observation;
@@ -116,7 +115,6 @@ class DonatedRecoverySourceTest {
   }
 
   private static void forceRecovery(AdminClient client, Consumer<String> progress) {
-    new ForcedRecovery(client, Set.of())
-        .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, progress);
+    InProcessCluster.forceRecovery(client, Set.of(), progress);
   }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.operation.ClusterInitializer;
+import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -28,9 +29,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** A cluster named {@code t} whose processes are threads of the test's JVM. */
@@ -184,5 +187,15 @@ final class InProcessCluster {
       String line = input.readLine();
       return line.startsWith("$") && !line.equals("$-1") ? input.readLine() : line;
     }
+  }
+
+  /** Does what {@code force-recover} does, and returns the outcome's detail. */
+  public static String forceRecovery(
+      AdminClient client, Set<MemberName> lostMembers, Consumer<String> progress) {
+    ForcedRecovery recovery = new ForcedRecovery(client, lostMembers);
+    List<ForcedRecovery.Outcome> outcomes =
+        recovery.recoverGroups(List.of(GROUP), TIMEOUT, progress);
+    recovery.assignSlots(outcomes, new Poller(TIMEOUT, _ -> {}));
+    return outcomes.getFirst().detail();
   }
 }

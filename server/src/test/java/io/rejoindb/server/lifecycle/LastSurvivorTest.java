@@ -131,8 +131,7 @@ class LastSurvivorTest {
   }
 
   private void assertRecoversAllRecords() throws Exception {
-    new ForcedRecovery(cluster.getAdmin(), Set.of())
-        .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {});
+    InProcessCluster.forceRecovery(cluster.getAdmin(), Set.of(), _ -> {});
     cluster.awaitGroup(GroupStatus::healthy);
     for (int i = 0; i < RECORD_COUNT; i++) {
       assertThat(cluster.execute("GET key" + i)).isEqualTo(BLOB_VALUE);

@@ -13,7 +13,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.operation.ClusterInitializer;
-import io.rejoindb.admin.operation.ForcedRecovery;
 import io.rejoindb.admin.operation.LossDeclarer;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.status.GroupStatus;
@@ -368,8 +367,7 @@ class ServerProcessTest {
     cluster.startAll();
     cluster.awaitGroup(group -> group.obstacle() == RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
 
-    new ForcedRecovery(cluster.getAdmin(), Set.of())
-        .recoverGroups(List.of(InProcessCluster.GROUP), InProcessCluster.TIMEOUT, _ -> {});
+    InProcessCluster.forceRecovery(cluster.getAdmin(), Set.of(), _ -> {});
 
     cluster.awaitGroup(GroupStatus::healthy);
     cluster.getRun("t-witness-0").awaitEvent(LifecycleEvent.HISTORY_REPLACED);

@@ -126,7 +126,7 @@ final class RestoresAreExact {
     for (SlotRange range :
         served.getConfirmedSlots().intersect(restored.getOwnedSlots()).ranges()) {
       require(
-          restored.getEpoch(range.first()) >= served.getEpoch(range.first()),
+          !served.getEpoch(range.first()).isAfter(restored.getEpoch(range.first())),
           point,
           "has an outdated copy of slots " + range);
     }

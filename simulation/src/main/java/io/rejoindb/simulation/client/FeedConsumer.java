@@ -64,7 +64,7 @@ final class FeedConsumer implements Observer {
 
   /** Substrings of the errors that are valid only after a forced recovery of some group. */
   private static final List<String> FORCED_RECOVERY_ERRORS =
-      List.of("forced recovery", "before claim-slots", "gave up its copy");
+      List.of("forced recovery", "before a ballot", "gave up its copy");
 
   /** A key of each slot. */
   private static final List<String> KEYS = createKeys();

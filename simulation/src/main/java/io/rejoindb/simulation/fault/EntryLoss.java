@@ -22,14 +22,13 @@ public final class EntryLoss {
 
   private final Group group;
   private final EventLoop loop;
-  private final Runnable onLoss;
   private int remainingCount = 2;
   private @Nullable Runnable pendingLoss;
   private boolean isUnderWay;
   private boolean isStopped;
 
-  public EntryLoss(Group group, Runnable onLoss) {
-    this.onLoss = onLoss;
+  public EntryLoss(Group group) {
+
     this.group = group;
     loop = group.environment().loop();
   }
@@ -85,7 +84,7 @@ public final class EntryLoss {
           .start(member, member.equals(survivor) ? copy : group.cluster().createVolume());
       group.scheduler().publishAddress(member);
     }
-    onLoss.run();
+
     loop.schedule(FORCE_INTERVAL / 2, () -> forceRecovery(survivor));
   }
 

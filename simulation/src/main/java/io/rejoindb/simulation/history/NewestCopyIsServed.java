@@ -13,8 +13,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a claim or a confirmation serves no rows while another group has released newer ones.
- * It follows which copy was made from which, and does not use the product's epochs.
+ * Checks that a ballot serves no rows while another group has released newer ones. It follows which
+ * copy was made from which, and does not use the product's epochs.
  */
 final class NewestCopyIsServed {
   /** The rows of one partition in one group. Copies are equal only to themselves. */

@@ -59,8 +59,6 @@ final class SlotsHaveOneOwner {
       for (SlotMove move : step.ownership.moves()) {
         if (move.step() == SlotMove.Step.FROZEN) {
           frozenStates.putIfAbsent(new Freeze(move), state);
-        } else if (move.step() == SlotMove.Step.READY) {
-          inheritFrozenState(parent.ownership, step.ownership, move);
         }
       }
       for (String partition : ModelState.PARTITIONS) {
@@ -77,27 +75,6 @@ final class SlotsHaveOneOwner {
       }
     }
     return liveState;
-  }
-
-  /** The rest of a partly claimed import keeps its rows under a new move id. */
-  private void inheritFrozenState(SlotOwnership previous, SlotOwnership current, SlotMove rest) {
-    for (SlotMove whole : previous.listMoves(rest.slots())) {
-      if (whole.step() == SlotMove.Step.READY && !whole.id().equals(rest.id())) {
-        if (!isRestOf(rest, whole, current)) {
-          throw Violation.createFor(
-              this, "move %s is not the unclaimed part of move %s".formatted(rest, whole));
-        }
-        ModelState frozenState = frozenStates.getOrDefault(new Freeze(whole), ModelState.EMPTY);
-        frozenStates.put(new Freeze(rest), frozenState);
-      }
-    }
-  }
-
-  private static boolean isRestOf(SlotMove rest, SlotMove whole, SlotOwnership ownership) {
-    return !rest.slots().equals(whole.slots())
-        && rest.slots().equals(whole.slots().subtract(ownership.getOwnedSlots()))
-        && rest.peer().equals(whole.peer())
-        && rest.freezeNumber() == whole.freezeNumber();
   }
 
   private void checkOnlyOwner(CommittedPath path, Step step, String partition) {
@@ -125,7 +102,17 @@ final class SlotsHaveOneOwner {
     if (previous.ownsSlot(slot) == step.ownership.ownsSlot(slot)) {
       return state;
     }
+    if (previous.ownsSlot(slot) && previous.needsConfirmation()) {
+      return state.replacePartition(partition, ModelState.EMPTY);
+    }
     if (previous.ownsSlot(slot)) {
+      if (step.ownership.listMoves(SlotSet.ofRange(slot, slot)).stream()
+          .noneMatch(move -> move.step() == SlotMove.Step.RELEASED)) {
+        throw Violation.createFor(
+            this,
+            "group %s loses %s without a release or a forced recovery"
+                .formatted(path.group, partition));
+      }
       Freeze release = requireNonNull(findFreeze(step.ownership, slot));
       releasesByPartition.put(partition, release);
       committedReleases.add(release);
@@ -136,8 +123,7 @@ final class SlotsHaveOneOwner {
     Freeze release = releasesByPartition.remove(partition);
     boolean hasRelease =
         hasForcedHistory
-            ? committedReleases.contains(freeze)
-                || requireNonNull(step.ownership.findAssignment(slot)).isAdopted()
+            ? committedReleases.contains(freeze) || step.ownership.getEpoch(slot).isAssigned()
             : release != null && release.equals(freeze);
     if (!hasRelease) {
       throw Violation.createFor(

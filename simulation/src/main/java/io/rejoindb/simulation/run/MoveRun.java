@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.simulation.backup.BackupActivity;
 import io.rejoindb.simulation.client.ClusterLoad;
 import io.rejoindb.simulation.client.Workload;
+import io.rejoindb.simulation.control.BallotOperator;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
@@ -48,6 +49,7 @@ final class MoveRun {
   private final MoveOperator operator;
   private final Optional<BackupActivity> backups;
   private final boolean losesEntries;
+  private final BallotOperator ballots;
   private final boolean losesReturningSlots;
   private final double aimProbability;
   private final List<Participant> participants = new ArrayList<>();
@@ -58,7 +60,7 @@ final class MoveRun {
     random = environment.random().fork();
     RunProfile loadProfile = random.drawChance(0.7) ? RunProfile.HEAVY_LOAD : RunProfile.LIGHT_LOAD;
     plan = RunPlan.draw(random, profile == RunProfile.COLLECTIONS ? profile : loadProfile);
-    losesEntries = random.drawChance(0.25);
+    losesEntries = random.drawChance(0.4);
     losesReturningSlots = losesEntries && random.drawChance(0.4);
     aimProbability = random.drawElement(List.of(0.0, 0.05, 0.3));
     ClusterLayout layout = SeededRun.createLayout(random.nextInt(1, 4));
@@ -72,6 +74,7 @@ final class MoveRun {
             environment, losesEntries ? plan.workload().withLostEntries() : plan.workload(), links);
     operator = new MoveOperator(environment, links);
     backups = hasBackups ? Optional.of(new BackupActivity(environment, links)) : Optional.empty();
+    ballots = new BallotOperator(environment, links);
     environment
         .trace()
         .recordDecision(
@@ -96,8 +99,7 @@ final class MoveRun {
     }
     environment.loop().runFor(SETTLING_TIME);
     boolean wasForced = load.getHistory().hasForcedHistory();
-    operator.requireEndOfMoves(wasForced);
-    operator.claimSlotsOfLiveGroup();
+    operator.requireEndOfMoves(ballots);
     load.finishRun();
     backups.ifPresent(BackupActivity::finishRun);
     return wasForced ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
@@ -120,7 +122,7 @@ final class MoveRun {
             group,
             load.addGroup(id, group.cluster()),
             new FaultInjector(group, mix, init),
-            new EntryLoss(group, () -> operator.aimRefusedClaim(id)));
+            new EntryLoss(group));
     participants.add(participant);
     backups.ifPresent(activity -> activity.addGroup(id, group.cluster()));
     group.cluster().addObserver(new WallClockFaults(groupEnvironment, shape.dataMemberCount()));
@@ -142,12 +144,19 @@ final class MoveRun {
   }
 
   private void injectFaults() {
+    ballots.start();
+    // No move starts before the first ballot, which the other runs expose to the faults.
+    if (random.drawChance(0.8)) {
+      ballots.requireConfirmation();
+    }
     participants.forEach(each -> each.faults.start());
+    ballots.setMistakeProbability(random.drawElement(List.of(0.0, 0.03, 0.15)));
     operator.start();
     for (int count = plan.faults().faultCount(); count > 0; count--) {
       random.drawElement(participants).faults.runUntilNextFault();
     }
     operator.stop();
+    ballots.setMistakeProbability(0);
     links.stopFaults();
     participants.forEach(each -> each.entryLoss.stop());
     participants.forEach(each -> each.faults.stop());
@@ -159,6 +168,7 @@ final class MoveRun {
     ownership.moves().forEach(move -> environment.counters().increment(move.step()));
     proposer.workload.aimRequests(leader);
     operator.aimCommand(proposer.id);
+    ballots.aimBallot();
     Participant target = random.drawElement(participants);
     if (random.drawChance(aimProbability)) {
       target.faults.aimFault();

@@ -5,6 +5,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.simulation.client.ClusterLoad;
+import io.rejoindb.simulation.control.BallotOperator;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
@@ -88,6 +89,8 @@ public final class SeededRun {
     GroupLinks links = new GroupLinks(environment, createLayout(1), GroupLinks.Settings.RELIABLE);
     ClusterLoad load = new ClusterLoad(environment, plan.workload(), links);
     load.addGroup(new GroupId(0), group.cluster());
+    BallotOperator ballots = new BallotOperator(environment, links);
+    ballots.start();
     if (hasFeedConsumer) {
       load.addFeedConsumer();
     }
@@ -106,6 +109,7 @@ public final class SeededRun {
       group.checkers().provenReplicas().checkAdmissions();
     }
     if (verdict != Verdict.ALL_LOGS_LOST) {
+      ballots.requireConfirmation();
       load.finishRun();
     }
     return verdict;

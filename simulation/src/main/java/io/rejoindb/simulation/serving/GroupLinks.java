@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.Address;
@@ -14,6 +15,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.records.moves.BallotReply;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.MoveReply;
@@ -21,13 +23,10 @@ import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.topology.GroupView;
-import io.rejoindb.topology.StoredClaims;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -67,8 +66,6 @@ public final class GroupLinks implements MovePort {
   private final SeededRandom random;
   private final ClusterLayout layout;
   private final Map<GroupId, ServingHosts> hostsByGroup = new TreeMap<>();
-  private final Map<GroupId, GroupView> viewsByGroup = new TreeMap<>();
-  private final Set<GroupId> unreachableGroups = new TreeSet<>();
   private Settings settings;
   private int requestCount;
   private int viewCount;
@@ -93,19 +90,6 @@ public final class GroupLinks implements MovePort {
     settings = new Settings(0, 0, settings.scanBytes);
   }
 
-  /** While {@code group} is unreachable, each request that arrives there fails. */
-  public void setReachable(GroupId group, boolean isReachable) {
-    if (isReachable) {
-      unreachableGroups.remove(group);
-    } else {
-      unreachableGroups.add(group);
-    }
-  }
-
-  public boolean hasUnreachableGroups() {
-    return !unreachableGroups.isEmpty();
-  }
-
   void addGroup(GroupId group, ServingHosts hosts) {
     hostsByGroup.put(group, hosts);
   }
@@ -115,7 +99,7 @@ public final class GroupLinks implements MovePort {
     MemberAddress leader = new MemberAddress(layout.getMemberName(group, 0), OTHER_GROUP_ADDRESS);
     GroupView view =
         new GroupView(group, ++viewCount, 1, Term.ZERO, leader, List.of(leader), claims);
-    viewsByGroup.put(group, view);
+
     hostsByGroup.forEach((other, hosts) -> {
       if (!other.equals(group)) {
         hosts
@@ -155,34 +139,33 @@ public final class GroupLinks implements MovePort {
     environment.loop().schedule(random.drawLogUniform(REPLY_TIMEOUT / 10, REPLY_TIMEOUT), fail);
   }
 
+  /**
+   * Passes {@code request} to a leader of {@code group}, any number of times and after any delay.
+   */
+  public void sendBallotRequest(
+      GroupId group, BallotRequest request, Consumer<BallotReply> callback) {
+    Runnable deliver =
+        () -> {
+          ServingHost leader = getHosts(group).drawLeader(random);
+          environment
+              .trace()
+              .recordMessage(
+                  "ballot", () -> request + " arrives at " + leader + " of group " + group);
+          if (leader != null) {
+            leader
+                .getMover()
+                .handleBallotRequest(
+                    request, reply -> transmit(() -> callback.accept(reply), () -> {}));
+          }
+        };
+    transmit(deliver, () -> {});
+    while (drawFault()) {
+      environment.loop().schedule(drawDelay(), deliver);
+    }
+  }
+
   public List<GroupId> listGroups() {
     return layout.getGroups();
-  }
-
-  @Override
-  public int getGroupIdLimit() {
-    return layout.getGroupIdLimit();
-  }
-
-  /** Every simulated process has the current layout. */
-  @Override
-  public void raiseGroupIdLimit(int limit) {}
-
-  @Override
-  public boolean isRemoved(GroupId group) {
-    return layout.isRemoved(group);
-  }
-
-  @Override
-  public List<SlotClaim> listOwnerHints() {
-    return viewsByGroup.values().stream().flatMap(view -> view.listOwnedClaims().stream()).toList();
-  }
-
-  @Override
-  public List<SlotClaim> listReleaseHints() {
-    return viewsByGroup.values().stream()
-        .flatMap(view -> StoredClaims.ofView(view).listReleaseHints().stream())
-        .toList();
   }
 
   @Override
@@ -217,7 +200,7 @@ public final class GroupLinks implements MovePort {
       GroupId group, int number, byte[] bytes, Consumer<MoveReply> callback) {
     ServingHost leader = getHosts(group).drawLeader(random);
     environment.trace().recordMessage("link", () -> number + " arrives at " + leader);
-    if (leader == null || unreachableGroups.contains(group)) {
+    if (leader == null) {
       callback.accept(MoveReply.Status.UNAVAILABLE);
     } else {
       leader

@@ -323,12 +323,7 @@ public final class ServingHost implements LocalReplica {
   }
 
   void receiveView(GroupView otherView, long delay) {
-    process.schedule(
-        delay,
-        () -> {
-          topology.mergeView(otherView);
-          mover.onHintsChanged();
-        });
+    process.schedule(delay, () -> topology.mergeView(otherView));
   }
 
   void drainConnections(long timeout) {

@@ -146,6 +146,12 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   }
 
   @Override
+  public void syncCommitPosition(ServingSession session, ReadCallback callback) {
+    ClientRequest sync = cluster.createRequest(requireNonNull(core), session);
+    submitRequest(sync, () -> sync.syncCommitPosition(callback));
+  }
+
+  @Override
   public void queryEntries(
       ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
     PendingQuery pending = new PendingQuery(requireNonNull(core), callback);

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.site;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
@@ -36,7 +37,7 @@ final class SiteOwnership {
   SlotClaim moveSlot(int slot, GroupId target) {
     GroupId source = owners[slot];
     SlotSet slots = SlotSet.ofRange(slot, slot);
-    long epoch = getOwnership(source).getEpoch(slot) + 1;
+    SlotEpoch epoch = new SlotEpoch(0, getOwnership(source).getEpoch(slot).moveNumber() + 1);
     ownerships.set(source.value(), getOwnership(source).assignSlots(slots, epoch, target));
     ownerships.set(target.value(), getOwnership(target).assignSlots(slots, epoch, null));
     owners[slot] = target;

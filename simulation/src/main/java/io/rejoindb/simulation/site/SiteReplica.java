@@ -96,7 +96,8 @@ final class SiteReplica implements GossipHost {
     return view != null
         && view.claims().stream()
             .anyMatch(known ->
-                known.slots().contains(claim.slots().first()) && known.epoch() >= claim.epoch());
+                known.slots().contains(claim.slots().first())
+                    && !claim.epoch().isAfter(known.epoch()));
   }
 
   void addLink(GossipLink link) {

@@ -177,22 +177,27 @@ enum RequestMutation {
   MOVE_IS_IGNORED_BY_WATCH(
       "WatchedKeysAreUnchanged",
       "WatchSet",
-      "!ownership.servesSlot(slot) || ownership.getEpoch(slot) != watched.ownershipEpoch",
+      "!ownership.servesSlot(slot) || !ownership.getEpoch(slot).equals(watched.ownershipEpoch)",
       "false"),
   MOVE_IS_IGNORED_BY_A_FORCED_HISTORY(
       "SlotsHaveOneOwner", "MoveSession", "keyspace.startsHistory()", "false"),
-  MOVE_CLAIM_DOES_NOT_ASK_A_LOST_GROUP(
-      "SlotsHaveOneOwner",
-      "GroupSurvey",
-      "return skippedGroups.contains(group);",
-      "return skippedGroups.contains(group) || (!context.claimedSlots.isEmpty() && isLost.test(group));"),
-  MOVE_CONFIRMATION_IGNORES_NEWER_ROWS(
+  MOVE_BALLOT_IGNORES_RELEASED_ROWS(
       "NewestCopyIsServed",
-      "OwnershipConfirmer",
-      "isReady || move.step() == SlotMove.Step.RELEASED",
-      "isReady"),
-  MOVE_CLAIM_IGNORES_NEWER_ROWS(
-      "NewestCopyIsServed", "SlotAdopter", "isOlder.negate()", "_ -> true"),
+      "AssignmentFunction",
+      "move.hasCompleteRows()",
+      "move.step() == SlotMove.Step.READY"),
+  MOVE_BALLOT_LOCKS_NOTHING(
+      "SlotsHaveOneOwner",
+      "SlotOwnership",
+      "!needsConfirmation && !ballotState.isLocked()",
+      "!needsConfirmation"),
+  MOVE_BALLOT_ACCEPTS_AN_OUTDATED_ASSIGNMENT(
+      "SlotsHaveOneOwner",
+      "BallotParticipant",
+      "own.ballotState().isLockedBy(assign.ballot())",
+      "own.ballotState().isLocked()"),
+  MOVE_BALLOT_RAISES_NO_VERSION(
+      "VersionsNeverRepeat", "BallotParticipant", "previous.ballotState().versionFloor()", "0"),
   MOVE_FEED_CONTINUES_AFTER_LOST_ENTRIES(
       "FeedReproducesTheStore",
       "FeedRead",

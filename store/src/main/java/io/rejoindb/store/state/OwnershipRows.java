@@ -1,7 +1,11 @@
 package io.rejoindb.store.state;
 
+import io.rejoindb.config.BallotState;
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotBallot;
+import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
@@ -26,6 +30,11 @@ public final class OwnershipRows {
   private static final RowKey REVISION_KEY = RowKey.of(RowFamily.OWNERSHIP.allocateKey(0));
   public static final RowKey CONTENT_KEY =
       RowKey.of(RowFamily.OWNERSHIP.allocateKey(1).put((byte) 'c'));
+
+  private static final int UNCONFIRMED_FLAG = 1;
+
+  /** Only format 6 has ballots, so an earlier build never meets this flag. */
+  private static final int BALLOT_STATE_FLAG = 2;
 
   private static final byte STREAM_START_TAG = 's';
 
@@ -52,6 +61,14 @@ public final class OwnershipRows {
    * Returns the ownership in {@code rows}; that of {@code defaultSlots} if they have no settings.
    */
   public static SlotOwnership readOwnership(RowReader rows, List<SlotRange> defaultSlots) {
+    SlotOwnership stored = readStoredOwnership(rows, defaultSlots);
+    SlotSet disputedSlots = LegacyDisputeRows.readSlots(rows);
+    return !disputedSlots.isEmpty() && stored.getConfirmedSlots().intersects(disputedSlots)
+        ? stored.withNeedsConfirmation(true)
+        : stored;
+  }
+
+  private static SlotOwnership readStoredOwnership(RowReader rows, List<SlotRange> defaultSlots) {
     byte[] row = rows.getValue(CONTENT_KEY);
     if (row != null) {
       return Decoder.decode(ByteBuffer.wrap(row), OwnershipRows::decodeOwnership);
@@ -71,7 +88,7 @@ public final class OwnershipRows {
         ownership.assignments(),
         (_, assignment) -> {
           encodeRange(out, assignment.slots());
-          out.writeLong(assignment.epoch());
+          out.writeLong(assignment.epoch().toLong());
           out.writeNullable(assignment.recipient(), (_, group) -> out.writeInt(group.value()));
         });
     out.writeList(ownership.moves(), OwnershipRows::encodeMove);
@@ -81,18 +98,48 @@ public final class OwnershipRows {
           out.writeUuid(abort.moveId());
           out.writeString(abort.reason());
         });
-    out.writeBoolean(ownership.needsConfirmation());
+    BallotState state = ownership.ballotState();
+    boolean hasBallotState = !state.equals(BallotState.NONE);
+    out.writeByte(
+        (ownership.needsConfirmation() ? UNCONFIRMED_FLAG : 0)
+            | (hasBallotState ? BALLOT_STATE_FLAG : 0));
+    if (hasBallotState) {
+      out.writeInt(state.lock().number());
+      out.writeUuid(state.lock().coordinatorId());
+      out.writeInt(state.assignedNumber());
+      out.writeInt(state.groups().idLimit());
+      out.writeList(state.groups().removedGroups(), (_, group) -> out.writeInt(group.value()));
+      out.writeLong(state.versionFloor());
+    }
   }
 
   public static SlotOwnership decodeOwnership(Decoder in) {
-    return new SlotOwnership(
-        in.readLong(),
+    long revision = in.readLong();
+    List<SlotAssignment> assignments =
         in.readList(_ ->
             new SlotAssignment(
-                decodeRange(in), in.readLong(), in.readNullable(_ -> new GroupId(in.readInt())))),
-        in.readList(OwnershipRows::decodeMove),
-        in.readList(_ -> new SlotOwnership.Abort(in.readUuid(), in.readString())),
-        in.readBoolean());
+                decodeRange(in),
+                SlotEpoch.fromLong(in.readLong()),
+                in.readNullable(_ -> new GroupId(in.readInt()))));
+    List<SlotMove> moves = in.readList(OwnershipRows::decodeMove);
+    List<SlotOwnership.Abort> aborts =
+        in.readList(_ -> new SlotOwnership.Abort(in.readUuid(), in.readString()));
+    int flags = in.readByte();
+    return new SlotOwnership(
+        revision,
+        assignments,
+        moves,
+        aborts,
+        (flags & UNCONFIRMED_FLAG) != 0,
+        (flags & BALLOT_STATE_FLAG) == 0 ? BallotState.NONE : decodeBallotState(in));
+  }
+
+  private static BallotState decodeBallotState(Decoder in) {
+    return new BallotState(
+        new SlotBallot(in.readInt(), in.readUuid()),
+        in.readInt(),
+        new GroupList(in.readInt(), in.readList(_ -> new GroupId(in.readInt()))),
+        in.readLong());
   }
 
   public static void encodeMove(Encoder out, SlotMove move) {
@@ -100,7 +147,7 @@ public final class OwnershipRows {
     out.writeList(move.slots().ranges(), OwnershipRows::encodeRange);
     out.writeInt(move.peer().value());
     out.writeUuid(move.sourceHistory().value());
-    out.writeLong(move.epoch());
+    out.writeLong(move.epoch().toLong());
     out.writeEnum(move.step());
     out.writeInt(move.freezeNumber());
   }
@@ -111,7 +158,7 @@ public final class OwnershipRows {
         new SlotSet(in.readList(OwnershipRows::decodeRange)),
         new GroupId(in.readInt()),
         new HistoryId(in.readUuid()),
-        in.readLong(),
+        SlotEpoch.fromLong(in.readLong()),
         in.readEnum(SlotMove.Step.values()),
         in.readInt());
   }

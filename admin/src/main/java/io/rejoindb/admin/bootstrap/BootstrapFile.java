@@ -1,4 +1,4 @@
-package io.rejoindb.admin.operation;
+package io.rejoindb.admin.bootstrap;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.protocol.Json;
@@ -14,11 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The one-time bootstrap file, locked against a concurrent {@code init} while it is open. */
-final class BootstrapFile implements AutoCloseable {
+public final class BootstrapFile implements AutoCloseable {
   private static final int FORMAT = 1;
 
   private record Contents(
@@ -36,7 +37,7 @@ final class BootstrapFile implements AutoCloseable {
   }
 
   /** Opens the file of {@code batch}; it must be unspent and updatable. */
-  static BootstrapFile open(ClusterConfig config, GroupBatch batch) throws IOException {
+  public static BootstrapFile open(ClusterConfig config, GroupBatch batch) throws IOException {
     if (!Files.exists(config.getBootstrapFile(batch))) {
       throw new AdminException(
           config.getBootstrapFile(batch)
@@ -64,20 +65,20 @@ final class BootstrapFile implements AutoCloseable {
     }
   }
 
-  @Nullable PlanRecord findRecord(GroupId group) {
+  public @Nullable PlanRecord findRecord(GroupId group) {
     return planRecords.get(group);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return planRecords.isEmpty();
   }
 
-  void saveRecords(Map<GroupId, PlanRecord> newRecords) throws IOException {
+  public void saveRecords(Map<GroupId, PlanRecord> newRecords) throws IOException {
     planRecords.putAll(newRecords);
     save(false);
   }
 
-  void markSpent() throws IOException {
+  public void markSpent() throws IOException {
     save(true);
   }
 
@@ -86,7 +87,7 @@ final class BootstrapFile implements AutoCloseable {
     lockChannel.close();
   }
 
-  static boolean isUnspent(Path file) {
+  public static boolean isUnspent(Path file) {
     return Files.exists(file) && Boolean.FALSE.equals(readContents(file).spent());
   }
 
@@ -120,5 +121,13 @@ final class BootstrapFile implements AutoCloseable {
   private void save(boolean spent) throws IOException {
     String text = Json.format(new Contents(FORMAT, clusterId, spent, planRecords)) + "\n";
     TextFiles.replaceFile(file, text, TextFiles.OWNER_ONLY);
+  }
+
+  /** Returns the added groups that are configured, but whose creation has yet to complete. */
+  public static Optional<GroupBatch> findPendingBatch(ClusterConfig config) {
+    return config.getLayout().getBatches().stream()
+        .skip(1)
+        .filter(batch -> isUnspent(config.getBootstrapFile(batch)))
+        .findFirst();
   }
 }

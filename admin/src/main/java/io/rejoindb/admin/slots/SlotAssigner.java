@@ -1,0 +1,223 @@
+package io.rejoindb.admin.slots;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Parallel;
+import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.bootstrap.BootstrapFile;
+import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.Json;
+import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupBatch;
+import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.BallotCoordinator;
+import io.rejoindb.config.ballot.BallotGoal;
+import io.rejoindb.config.ballot.BallotRequest;
+import io.rejoindb.config.ballot.GroupReport;
+import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.status.RequestResult;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link BallotCoordinator} to the leaders of a running cluster. */
+public final class SlotAssigner {
+  private final AdminClient client;
+  private final Poller poller;
+  private final Map<GroupId, Observation> leaders = new ConcurrentHashMap<>();
+
+  /** A group's report, or else why there is none. */
+  private record Answer(
+      GroupId group, BallotRequest request, @Nullable GroupReport report, String failure) {}
+
+  private SlotAssigner(AdminClient client, Poller poller) {
+    this.client = client;
+    this.poller = poller;
+  }
+
+  /** Confirms the recovered groups, ends all locks and adds the created groups to every log. */
+  public static AssignmentReport assignSlots(AdminClient client, Poller poller) {
+    return assignSlots(client, List.of(), Set.of(), poller);
+  }
+
+  /**
+   * Repeats a ballot until one has ended in every group. See {@link BallotGoal} for the parameters.
+   *
+   * @throws AdminException at the timeout, or if a copy with writes of its own would be deleted
+   */
+  public static AssignmentReport assignSlots(
+      AdminClient client,
+      List<GroupId> groupsToRemove,
+      Set<GroupId> discardingGroups,
+      Poller poller) {
+    SlotAssigner assigner = new SlotAssigner(client, poller);
+    while (true) {
+      switch (assigner.runBallot(assigner.createGoal(groupsToRemove, discardingGroups))) {
+        case BallotCoordinator.Outcome.Assigned assigned -> {
+          return AssignmentReport.create(assigned);
+        }
+        case BallotCoordinator.Outcome.Superseded(GroupId group) ->
+            poller.waitFor(
+                "the end of another command's ballot or forced recovery in group " + group);
+        case BallotCoordinator.Outcome.Conflict(var conflicts) ->
+            throw createConflictError(conflicts);
+      }
+    }
+  }
+
+  /**
+   * Ends a forced recovery, which a failure's message describes with {@code recoveryText}. It
+   * starts no ballot, and so aborts no move, if every group is confirmed.
+   */
+  public static AssignmentReport confirmRecoveredGroups(
+      AdminClient client, String recoveryText, Poller poller) {
+    try {
+      ClusterLayout layout = client.getConfig().getLayout();
+      OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, layout.getGroups());
+      if (survey.describeMissingLeaders().isEmpty()
+          && survey.getGroups().stream()
+              .map(survey::getOwnership)
+              .allMatch(SlotOwnership::canMoveSlots)) {
+        return new AssignmentReport(GroupList.ofLayout(layout), List.of(), SlotSet.EMPTY);
+      }
+      return assignSlots(client, poller);
+    } catch (AdminException | ConfigException failure) {
+      throw new AdminException(
+          "%s%nA recovered group holds all requests until assign-slots has succeeded: %s"
+              .formatted(recoveryText, failure.getMessage()),
+          failure);
+    }
+  }
+
+  /** Runs a ballot unless {@code groups} can move slots among each other. */
+  static void prepareMoves(AdminClient client, Set<GroupId> groups, Poller poller) {
+    OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, groups);
+    boolean isReady =
+        survey.getGroups().stream()
+            .map(survey::getOwnership)
+            .allMatch(own ->
+                own.canMoveSlots()
+                    && own.ballotState().hasAssignment()
+                    && groups.stream().allMatch(own.ballotState().groups()::contains));
+    if (!isReady) {
+      var _ = assignSlots(client, poller);
+    }
+  }
+
+  private BallotGoal createGoal(List<GroupId> groupsToRemove, Set<GroupId> discardingGroups) {
+    ClusterLayout layout = client.getConfig().getLayout();
+    // The groups of an unfinished addition have no slots, unless a log lists them.
+    int configuredIdLimit =
+        BootstrapFile.findPendingBatch(client.getConfig())
+            .map(GroupBatch::firstId)
+            .orElse(layout.getGroupIdLimit());
+    OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, layout.getGroups());
+    survey.checkLayoutIsCurrent(client);
+
+    for (GroupId group : survey.getGroups()) {
+      leaders.put(group, survey.getLeader(group));
+      GroupFormat format =
+          survey
+              .getLeader(group)
+              .findConfiguration()
+              .map(ProcessConfiguration::activeFormat)
+              .orElse(GroupFormat.INITIAL);
+      if (!format.isAtLeast(GroupFormat.V6)) {
+        throw new AdminException(
+            "group %s has format %s, and assigning or moving slots needs format %s; upgrade every process and run finalize-upgrade"
+                .formatted(group, format, GroupFormat.V6));
+      }
+    }
+    int createdIdLimit =
+        survey.getGroups().stream().mapToInt(group -> group.value() + 1).max().orElse(1);
+    return new BallotGoal(
+        new GroupList(configuredIdLimit, List.copyOf(layout.changes().removedGroups())),
+        Math.min(createdIdLimit, configuredIdLimit),
+        groupsToRemove,
+        discardingGroups);
+  }
+
+  private BallotCoordinator.Outcome runBallot(BallotGoal goal) {
+    BallotCoordinator coordinator = new BallotCoordinator(goal, UUID.randomUUID());
+    while (true) {
+      SortedMap<GroupId, BallotRequest> requests = coordinator.getRequests();
+      List<Answer> answers =
+          Parallel.map(
+              List.copyOf(requests.entrySet()),
+              entry -> sendRequest(entry.getKey(), entry.getValue()));
+      for (Answer answer : answers) {
+        if (answer.report != null) {
+          coordinator.handleReport(answer.group, answer.request, answer.report);
+        }
+      }
+      BallotCoordinator.Outcome outcome = coordinator.findOutcome();
+      if (outcome != null) {
+        return outcome;
+      }
+      if (coordinator.getRequests().equals(requests)) {
+        poller.waitFor(
+            "every group, to assign the slots: "
+                + StatusText.formatNames(answers.stream().map(Answer::failure).toList()));
+      }
+    }
+  }
+
+  private Answer sendRequest(GroupId group, BallotRequest request) {
+    ClusterLayout layout = client.getConfig().getLayout();
+    if (group.value() >= layout.getGroupIdLimit()) {
+      throw client.getConfig().createOutdatedError(group);
+    }
+    if (layout.isRemoved(group)) {
+      throw new AdminException(
+          "the groups' logs list group %s, but %s has removed it; restore that file, and run remove-group"
+              .formatted(group, client.getConfig().getGroupChangesFile()));
+    }
+    Observation leader =
+        Optional.ofNullable(leaders.remove(group))
+            .or(() -> client.observeGroup(group).findLeader().map(GroupView.Responder::observation))
+            .orElse(null);
+    if (leader == null) {
+      return new Answer(
+          group,
+          request,
+          null,
+          "group %s has no leader (see status; force-recover rebuilds a lost group)"
+              .formatted(group));
+    }
+    RequestResult result = client.send(leader, group, AdminAction.BallotStep.ofRequest(request));
+    if (!result.accepted()) {
+      return new Answer(group, request, null, "group %s: %s".formatted(group, result.detail()));
+    }
+    leaders.put(group, leader);
+    return new Answer(
+        group,
+        request,
+        Json.parse(result.detail(), GroupReport.class),
+        "group %s has not taken its slots yet".formatted(group));
+  }
+
+  private static AdminException createConflictError(SortedMap<GroupId, SlotSet> conflicts) {
+    return new AdminException(
+        "no slot was assigned: %s. Another group has these slots too, and each copy may have writes that the other lacks. Run assign-slots --discard-copy ID with the group whose copy is to be DELETED"
+            .formatted(
+                conflicts.entrySet().stream()
+                    .map(entry ->
+                        "group %s has a copy of slots %s"
+                            .formatted(entry.getKey(), entry.getValue()))
+                    .collect(Collectors.joining("; "))));
+  }
+}

@@ -1,0 +1,67 @@
+package io.rejoindb.store.state;
+
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.store.MetadataRow;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowReader;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows in which formats 4 and 5 list the slots of which another group has a copy that may be
+ * newer. A group that owns such slots counts as unconfirmed. Its first ballot deletes the rows.
+ */
+public final class LegacyDisputeRows {
+  /** A list of slot sets, each followed by an epoch. */
+  public static final RowKey STORED_KEY = MetadataRow.DISPUTES.createKey();
+
+  /** A list of slot sets, each preceded by the id of the other owner. */
+  public static final RowKey REPORTED_KEY = MetadataRow.REPORTED_DISPUTES.createKey();
+
+  /** The two rows, and the others of the claim protocol, which nothing reads. */
+  public static final List<RowKey> ALL_KEYS =
+      List.of(
+          STORED_KEY,
+          REPORTED_KEY,
+          MetadataRow.GROUP_ID_LIMIT.createKey(),
+          MetadataRow.NON_OWNERS.createKey(),
+          MetadataRow.RETIREMENT.createKey(),
+          MetadataRow.ANNOUNCED_VERSION.createKey());
+
+  private LegacyDisputeRows() {}
+
+  public static SlotSet readSlots(RowReader rows) {
+    return decodeSlots(rows.getValue(STORED_KEY), rows.getValue(REPORTED_KEY));
+  }
+
+  public static SlotSet decodeSlots(byte @Nullable [] storedRow, byte @Nullable [] reportedRow) {
+    return decodeRow(
+            storedRow,
+            in -> {
+              List<SlotRange> ranges = in.readList(OwnershipRows::decodeRange);
+              var _ = in.readLong();
+              return ranges;
+            })
+        .union(
+            decodeRow(
+                reportedRow,
+                in -> {
+                  var _ = in.readInt();
+                  return in.readList(OwnershipRows::decodeRange);
+                }));
+  }
+
+  private static SlotSet decodeRow(
+      byte @Nullable [] row, Function<Decoder, List<SlotRange>> elementReader) {
+    return row == null
+        ? SlotSet.EMPTY
+        : new SlotSet(
+            Decoder.decode(ByteBuffer.wrap(row), in -> in.readList(elementReader)).stream()
+                .flatMap(List::stream)
+                .toList());
+  }
+}
