@@ -11,5 +11,6 @@ COPY --from=build /opt/rejoindb /opt/rejoindb
 RUN /opt/rejoindb/rejoindb create-aot-cache \
   && ln -s /opt/rejoindb/rejoindb /usr/local/bin/rejoindb
 USER 10001:10001
-EXPOSE 7000 7001 7002
+# A replica or witness, and a gateway.
+EXPOSE 7000 7001 7002 6379 6381
 ENTRYPOINT ["rejoindb"]

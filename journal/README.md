@@ -57,6 +57,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [fairness](fairness.md): Small requests beside heavy traffic
 - [overload](overload.md): Refusing in overload
 - [client-memory](client-memory.md): The memory budget for clients
+- [gateway-ordering](gateway-ordering.md): Keeping a connection's order through a gateway, and what that costs
 - [memory-setting](memory-setting.md): One memory setting
 
 ## Growth, feed and restore

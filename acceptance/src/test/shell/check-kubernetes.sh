@@ -44,7 +44,7 @@ run_kubectl create namespace shop
 sed -i 's/^# file = .*/file = ""/; s/^# template = .*/template = "{name}.db.shop.svc.cluster.local:7100"/' orders/cluster.toml
 apply_manifests cluster
 sed -i 's/^# enabled = false/enabled = true/' orders/cluster.toml
-for part in cluster init restart; do apply_manifests $part; done
+for part in cluster init gateway restart; do apply_manifests $part; done
 
 pod=.spec.template.spec
 assert_equal "$(run_kubectl get statefulsets --output name | wc -l)" 52
@@ -54,6 +54,8 @@ assert_equal "$(get_field statefulset/orders-50 $pod.affinity.nodeAffinity..oper
 assert_equal "$(get_field statefulset/orders-witness $pod.affinity.nodeAffinity..operator)" In
 assert_equal "$(get_field statefulset/orders-0 $pod..readinessProbe.httpGet.scheme)" HTTPS
 assert_equal "$(get_field service/db '.spec.ports[*].port')" "7100 7101 7102"
+assert_equal "$(get_field service/db-gateway '.spec.ports[0].port')" 6379
+assert_equal "$(get_field deployment/db-gateway "$pod.volumes[0].projected.sources[1].secret.items[*].key")" password-hashes
 assert_equal "$(get_field configmap/db '.data.cluster\.toml')" "$(<orders/cluster.toml)"
 
 # The validation can fail.

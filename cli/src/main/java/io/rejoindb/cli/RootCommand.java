@@ -90,6 +90,7 @@ public final class RootCommand {
           KubernetesCommand.class,
           ServerCommand.ReplicaCommand.class,
           ServerCommand.WitnessCommand.class,
+          GatewayCommand.class,
           InitCommand.class,
           StatusCommand.class,
           DashboardCommand.class,

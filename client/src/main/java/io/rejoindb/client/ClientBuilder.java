@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientBuilder {
   private @Nullable Supplier<? extends Collection<String>> seedSupplier;
   private byte @Nullable [][] authRequest;
-  private @Nullable SslContext sslContext;
+  private @Nullable Supplier<SslContext> sslContext;
   private @Nullable String clusterId;
   private List<Watermark> watermarks = List.of();
   private Duration timeout = Duration.ofSeconds(10);
@@ -62,7 +62,12 @@ public final class ClientBuilder {
 
   /** Enables TLS with host name verification, and with the caller's client context. */
   public ClientBuilder tls(SslContext sslContext) {
-    this.sslContext = sslContext;
+    return tls(() -> sslContext);
+  }
+
+  /** Like {@link #tls(SslContext)}. Each new connection asks {@code supplier}, on an I/O thread. */
+  public ClientBuilder tls(Supplier<SslContext> supplier) {
+    this.sslContext = supplier;
     return this;
   }
 

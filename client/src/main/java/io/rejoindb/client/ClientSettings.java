@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record ClientSettings(
     Supplier<? extends Collection<String>> seedSupplier,
     byte @Nullable [][] authRequest,
-    @Nullable SslContext sslContext,
+    @Nullable Supplier<SslContext> sslContext,
     Duration timeout,
     int maxQueuedCalls,
     boolean isProxy,
@@ -29,7 +29,7 @@ record ClientSettings(
   ClientSettings(
       Supplier<? extends Collection<String>> seedSupplier,
       byte @Nullable [][] authRequest,
-      @Nullable SslContext sslContext,
+      @Nullable Supplier<SslContext> sslContext,
       Duration timeout,
       int maxQueuedCalls) {
     this(

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -133,9 +134,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void startHandshake(Channel connected, List<byte[][]> handshake) {
     connected.pipeline().addLast(this);
-    SslContext sslContext = context.settings().sslContext();
+    Supplier<SslContext> sslContext = context.settings().sslContext();
     if (sslContext != null) {
-      connected.pipeline().addFirst(createSslHandler(sslContext, connected));
+      connected.pipeline().addFirst(createSslHandler(sslContext.get(), connected));
     }
     ByteBuf batch = connected.alloc().ioBuffer();
     byte[][] authRequest = context.settings().authRequest();

@@ -102,6 +102,11 @@ public final class TlsSecurity implements TransportSecurity {
   }
 
   @Override
+  public Optional<SslContext> findOutboundContext() {
+    return Optional.of(contexts.client());
+  }
+
+  @Override
   public boolean reload() {
     PemContents contents = PemContents.read(files);
     if (contents.equals(contexts.contents()) && !Instant.now().isAfter(contexts.expiryTime())) {

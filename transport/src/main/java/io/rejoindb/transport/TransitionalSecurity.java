@@ -41,6 +41,11 @@ record TransitionalSecurity(TlsSecurity tls, TransportSecurity outbound)
   }
 
   @Override
+  public Optional<SslContext> findOutboundContext() {
+    return outbound.findOutboundContext();
+  }
+
+  @Override
   public void secureOutbound(Channel channel) {
     outbound.secureOutbound(channel);
   }

@@ -1,6 +1,7 @@
 package io.rejoindb.transport;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import io.rejoindb.config.ClusterConfig;
 import java.io.IOException;
 import java.time.Instant;
@@ -39,6 +40,11 @@ public interface TransportSecurity {
 
   /** Puts the client side of the encryption first in the pipeline of a new outbound channel. */
   default void secureOutbound(Channel channel) {}
+
+  /** Returns the context of {@link #secureOutbound}, with the authorities that are trusted now. */
+  default Optional<SslContext> findOutboundContext() {
+    return Optional.empty();
+  }
 
   /** Returns bytes that only the two ends of this channel's established encryption have. */
   default byte[] getChannelBinding(Channel channel) throws IOException {

@@ -72,7 +72,8 @@ class GrowthTest {
   void everyLibraryFollowsItsSlotToANewGroupWithoutAnError() throws Exception {
     Path directory = clusters.createDirectory();
     configFile = directory.resolve(ClusterConfig.FILE_NAME);
-    var seed = new Address("127.0.0.1", clusters.closeLater(PortRange.reserve(60)).getBasePort());
+    var seed =
+        new Address("127.0.0.1", clusters.closeLater(PortRange.reserve(63)).getBasePort() + 3);
     Cli cluster =
         clusters.closeLater(
             Cli.start(

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import redis.clients.jedis.Jedis;
 
 /** {@code demo}, {@code cluster up} and {@code scheduler}, as a user runs them. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -56,7 +57,8 @@ class LocalClusterCommandsTest {
   @Test
   void clusterUpReopensItsDataAndLeavesNoProcessEvenIfKilled() throws Exception {
     Path directory = clusters.createDirectory();
-    int port = clusters.closeLater(PortRange.reserve(18)).getBasePort();
+    int gatewayPort = clusters.closeLater(PortRange.reserve(21)).getBasePort();
+    int port = gatewayPort + 3;
     RejoinClient client =
         clusters.closeLater(RejoinClient.builder().seeds("127.0.0.1:" + port).build());
 
@@ -65,7 +67,7 @@ class LocalClusterCommandsTest {
     client.execute(Commands.set("order", "shipped"));
     firstRun.getProcess().destroy();
     firstRun.waitForExit();
-    assertThat(firstProcesses).hasSize(6).noneMatch(ProcessHandle::isAlive);
+    assertThat(firstProcesses).hasSize(7).noneMatch(ProcessHandle::isAlive);
 
     Cli.Result conflict = Cli.run("cluster", "up", "--directory", directory, "--groups", 2);
     assertThat(conflict.exitCode()).isEqualTo(2);
@@ -76,8 +78,12 @@ class LocalClusterCommandsTest {
     assertThat(client.execute(Commands.get("order")).orElseThrow())
         .asString(UTF_8)
         .isEqualTo("shipped");
+    secondRun.waitForOutput("redis-cli -h 127.0.0.1 -p " + gatewayPort);
+    try (Jedis jedis = new Jedis("127.0.0.1", gatewayPort, 30_000)) {
+      assertThat(jedis.get("order")).isEqualTo("shipped");
+    }
     secondRun.getProcess().destroyForcibly();
-    assertThat(secondProcesses).hasSize(6);
+    assertThat(secondProcesses).hasSize(7);
     // An exited process has no command, even before the system's init process reaps it.
     Conditions.waitUntil(
         "the exit of all replicas",

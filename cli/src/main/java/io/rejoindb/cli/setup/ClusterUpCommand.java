@@ -9,6 +9,7 @@ import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.testbed.cluster.ExitCleanup;
 import io.rejoindb.testbed.cluster.GroupChangeWatcher;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,6 +57,12 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   @Mixin BasePortOption basePort;
 
+  @Option(
+      names = "--gateway-port",
+      paramLabel = "PORT",
+      description = "The gateway takes PORT and PORT+2 (default: three below the base port).")
+  @Nullable Integer gatewayPort;
+
   @Mixin LayoutOptions layoutOptions;
   @Mixin ReportOptions report;
 
@@ -73,21 +81,44 @@ final class ClusterUpCommand implements Callable<Integer> {
     checkUnchanged("--group-size", config.getLayout().groupSize());
     checkUnchanged("--witnesses", config.getLayout().witnessesPerGroup());
     checkUnchanged("--base-port", seed.port());
+    Address gatewayAddress = selectGatewayAddress(seed);
     try (ExitCleanup _ = new ExitCleanup(() -> stopCluster(cluster))) {
       startCluster(cluster);
+      cluster.startGateway(gatewayAddress);
       report.printReport(
-          Map.of("config", config.getFile().toString(), "seed_address", seed),
+          Map.of(
+              "config",
+              config.getFile().toString(),
+              "gateway_address",
+              gatewayAddress,
+              "seed_address",
+              seed),
           """
           The cluster is ready. Ctrl-C stops it.
-            redis-cli -c -h %s -p %d
+            redis-cli -h %s -p %d       # the gateway, for any client
+            redis-cli -c -h %s -p %d    # a replica, for cluster clients
             rejoindb status --config %s
           """
-              .formatted(seed.host(), seed.port(), configFile));
+              .formatted(
+                  gatewayAddress.host(),
+                  gatewayAddress.port(),
+                  seed.host(),
+                  seed.port(),
+                  configFile));
       try (var _ = new GroupChangeWatcher(cluster, report::printProgress)) {
         waitForAllExits(cluster);
       }
       return 1;
     }
+  }
+
+  private Address selectGatewayAddress(Address seed) {
+    int port = gatewayPort != null ? gatewayPort : seed.port() - Ports.PORTS_PER_PROCESS;
+    if (port < 1 || port > Ports.MAX_BASE_PORT) {
+      throw new ConfigException(
+          "--gateway-port must be from 1 to %d, but is %d".formatted(Ports.MAX_BASE_PORT, port));
+    }
+    return new Address(seed.host(), port);
   }
 
   private void checkUnchanged(String optionName, int existingValue) {

@@ -1,6 +1,7 @@
 package io.rejoindb.cli.setup;
 
 import io.rejoindb.cli.options.ConfigOption;
+import io.rejoindb.cli.options.PositiveIntegerConverter;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ public final class KubernetesCommand implements Callable<Integer> {
   enum Part {
     CLUSTER,
     INIT,
+    GATEWAY,
     RESTART
   }
 
@@ -31,7 +33,7 @@ public final class KubernetesCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "PART",
       description =
-          "cluster (all processes), init (the one-time job), or restart (a job for rolling-restart).")
+          "cluster (replicas and witnesses), init (the one-time job), gateway (gateways and their service), or restart (a job for rolling-restart).")
   Part part;
 
   @Option(
@@ -52,14 +54,15 @@ public final class KubernetesCommand implements Callable<Integer> {
       names = "--cpu",
       defaultValue = "500m",
       paramLabel = "QUANTITY",
-      description = "A replica's CPU request (default: ${DEFAULT-VALUE}).")
+      description = "A replica's or gateway's CPU request (default: ${DEFAULT-VALUE}).")
   String cpu;
 
   @Option(
       names = "--memory",
       defaultValue = "2Gi",
       paramLabel = "QUANTITY",
-      description = "A replica's memory request and limit (default: ${DEFAULT-VALUE}).")
+      description =
+          "A replica's or gateway's memory request and limit (default: ${DEFAULT-VALUE}).")
   String memory;
 
   @Option(
@@ -75,6 +78,13 @@ public final class KubernetesCommand implements Callable<Integer> {
       description = "The storage class, instead of the default one.")
   @Nullable String storageClass;
 
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      converter = PositiveIntegerConverter.class,
+      description = "The number of gateways (default: ${DEFAULT-VALUE}).")
+  int gatewayCount = 3;
+
   @Override
   public Integer call() {
     KubernetesManifests manifests = new KubernetesManifests(configOption.loadConfig(), image);
@@ -86,6 +96,7 @@ public final class KubernetesCommand implements Callable<Integer> {
                   witnessZone,
                   storageClass);
           case INIT -> manifests.formatInitJob();
+          case GATEWAY -> manifests.formatGateways(gatewayCount, cpu, memory);
           case RESTART -> manifests.formatRestartJob();
         };
     spec.commandLine().getOut().println(text.stripTrailing());

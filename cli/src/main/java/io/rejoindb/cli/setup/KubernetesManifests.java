@@ -117,6 +117,12 @@ public final class KubernetesManifests {
     return text.toString();
   }
 
+  public String formatGateways(int podCount, String cpu, String memory) {
+    return fillTemplate(
+        "gateway",
+        Map.of("POD_COUNT", podCount, "CPU", quoteText(cpu), "MEMORY", quoteText(memory)));
+  }
+
   String formatInitJob() {
     return fillTemplate("init", Map.of());
   }
@@ -150,7 +156,7 @@ public final class KubernetesManifests {
     // Optional, and mounted even without TLS: a container that restarts in an old pod reads the new
     // cluster.toml.
     TlsFiles tls = config.getTlsFiles();
-    serverSources +=
+    String tlsSource =
         formatSecretSource(
             "tls",
             Map.of(
@@ -161,7 +167,11 @@ public final class KubernetesManifests {
                 "tls.key",
                 tls.privateKeyFile()));
     administratorSources += formatSecretSource("tls", Map.of("ca.crt", tls.caFile()));
-    commonValues.put("SERVER_SOURCES", serverSources);
+    commonValues.put("SERVER_SOURCES", serverSources + tlsSource);
+    // A gateway gets no cluster secret.
+    String hashesSource =
+        formatSecretSource("server", Map.of("password-hashes", secrets.getPasswordHashesFile()));
+    commonValues.put("GATEWAY_SOURCES", configSource + hashesSource + tlsSource);
     commonValues.put("ADMINISTRATOR_SOURCES", administratorSources);
   }
 

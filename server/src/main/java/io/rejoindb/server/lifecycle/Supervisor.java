@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.config.FileReloader;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,24 +51,21 @@ final class Supervisor {
     this.listeners = new Listeners(node, member);
     this.reloaders =
         List.of(
-            new FileReloader(node, node.getAddressBook()::reload, this::onAddressesChanged),
-            new FileReloader(node, node.getAddressBook()::reloadLayout, this::onAddressesChanged),
-            new FileReloader(
-                node,
+            createReloader(node.getAddressBook()::reload, this::onAddressesChanged),
+            createReloader(node.getAddressBook()::reloadLayout, this::onAddressesChanged),
+            createReloader(
                 node.getSecrets()::reloadClusterSecrets,
                 () -> {
                   node.getConnector().closeRevokedConnections();
                   node.logEvent(LifecycleEvent.SECRETS_RELOADED, "cluster.secret");
                 }),
-            new FileReloader(
-                node,
+            createReloader(
                 node.getSecrets()::reloadPasswordHashes,
                 () -> {
                   member.onPasswordsChanged();
                   node.logEvent(LifecycleEvent.SECRETS_RELOADED, "password-hashes");
                 }),
-            new FileReloader(
-                node,
+            createReloader(
                 node.getSecurity()::reload,
                 () -> node.logEvent(LifecycleEvent.CERTIFICATES_RELOADED, "for new connections")));
   }
@@ -272,5 +271,10 @@ final class Supervisor {
 
   private static String getMessage(IOException failure) {
     return String.valueOf(failure.getMessage());
+  }
+
+  private FileReloader createReloader(BooleanSupplier reloadAction, Runnable onChanged) {
+    return new FileReloader(
+        reloadAction, onChanged, error -> node.logEvent(LifecycleEvent.RELOAD_FAILED, error));
   }
 }

@@ -45,6 +45,20 @@ public final class EventLoop {
     queue.add(new Event(time + Math.max(0, delay), nextSequence++, action));
   }
 
+  /** Ends the run from outside the present action, whose callers may catch anything. */
+  public void throwLater(Throwable failure) {
+    schedule(
+        0,
+        () -> {
+          if (failure instanceof Error error) {
+            throw error;
+          }
+          throw failure instanceof RuntimeException exception
+              ? exception
+              : new IllegalStateException(failure);
+        });
+  }
+
   public void runFor(long duration) {
     runUntil(() -> false, duration);
   }

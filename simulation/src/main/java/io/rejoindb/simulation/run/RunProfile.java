@@ -19,7 +19,10 @@ public enum RunProfile {
   BACKUPS,
 
   /** Heavy load on lists, sets and sorted sets. Every third seed has moves and backups. */
-  COLLECTIONS;
+  COLLECTIONS,
+
+  /** Groups between which slots move, behind a gateway. No seed selects it by itself. */
+  GATEWAY;
 
   private static final int BACKUP_SEED_INTERVAL = 4;
   private static final List<RunProfile> CYCLE =

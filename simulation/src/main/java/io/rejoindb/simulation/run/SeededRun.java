@@ -65,6 +65,9 @@ public final class SeededRun {
       MoveRun run = new MoveRun(environment, profile, scope, hasBackups);
       return RunResult.capture(seed, environment, run::execute);
     }
+    if (profile == RunProfile.GATEWAY) {
+      return RunResult.capture(seed, environment, new GatewayRun(environment, scope)::execute);
+    }
     SeededRun run = new SeededRun(environment, profile, scope);
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {
       run.group.cluster().addObserver(new RepeatedHandovers(environment));

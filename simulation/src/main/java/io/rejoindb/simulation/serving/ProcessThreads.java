@@ -13,7 +13,7 @@ import io.rejoindb.simulation.kernel.SeededRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the event loops and the workers of one process run. */
-final class ProcessThreads implements Workers {
+final class ProcessThreads implements Workers, LoopHost {
   private static final long MAX_WAKE_UP_DELAY = 50 * MICROSECOND;
   private static final long MAX_STALL = 60 * MILLISECOND;
 
@@ -44,7 +44,7 @@ final class ProcessThreads implements Workers {
   }
 
   SimulatedEventLoop createEventLoop() {
-    return new SimulatedEventLoop(this, process, random);
+    return new SimulatedEventLoop(this, random);
   }
 
   @Override
@@ -53,14 +53,25 @@ final class ProcessThreads implements Workers {
     scheduleTask(() -> runOnThread(new Worker(), task));
   }
 
-  /** Runs {@code task} once its thread has woken up. */
-  void scheduleTask(Runnable task) {
+  @Override
+  public boolean isRunning() {
+    return process.isRunning();
+  }
+
+  @Override
+  public void scheduleTimer(long delay, Runnable task) {
+    process.schedule(delay, task);
+  }
+
+  @Override
+  public void scheduleTask(Runnable task) {
     process.schedule(
         random.nextLong(random.drawChance(stallProbability) ? MAX_STALL : MAX_WAKE_UP_DELAY), task);
   }
 
   /** Runs {@code submission} now, or on a worker only after the time that its task has taken. */
-  void submitFromCurrentThread(Runnable submission) {
+  @Override
+  public void submitFromCurrentThread(Runnable submission) {
     if (currentThread instanceof Worker) {
       scheduleTask(submission);
     } else {
@@ -68,18 +79,21 @@ final class ProcessThreads implements Workers {
     }
   }
 
-  void runOnThread(@Nullable Object thread, Runnable task) {
+  @Override
+  public void runOnThread(@Nullable Object thread, Runnable task) {
     Object previousThread = currentThread;
     currentThread = thread;
     task.run();
     currentThread = previousThread;
   }
 
-  boolean isCurrentThread(Object thread) {
+  @Override
+  public boolean isCurrentThread(Object thread) {
     return thread.equals(currentThread);
   }
 
-  long readClock() {
+  @Override
+  public long readClock() {
     if (currentThread instanceof Worker worker) {
       worker.elapsedTime += random.nextLong(MAX_WORKER_STEP);
       return process.readClock() + worker.elapsedTime;
@@ -96,19 +110,8 @@ final class ProcessThreads implements Workers {
     };
   }
 
-  /** Ends the run from outside the present task, whose callers may catch anything. */
-  void reportFailure(Throwable failure) {
-    environment
-        .loop()
-        .schedule(
-            0,
-            () -> {
-              if (failure instanceof Error error) {
-                throw error;
-              }
-              throw failure instanceof RuntimeException exception
-                  ? exception
-                  : new IllegalStateException(failure);
-            });
+  @Override
+  public void reportFailure(Throwable failure) {
+    environment.loop().throwLater(failure);
   }
 }

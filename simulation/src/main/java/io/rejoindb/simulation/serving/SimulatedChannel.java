@@ -85,7 +85,7 @@ public final class SimulatedChannel extends AbstractChannel {
     }
   }
 
-  SimulatedChannel(RemoteEnd remoteEnd, int sendBufferBytes) {
+  public SimulatedChannel(RemoteEnd remoteEnd, int sendBufferBytes) {
     super(null, new FixedId("simulated", "simulated"));
     this.remoteEnd = remoteEnd;
     this.sendBufferBytes = sendBufferBytes;

@@ -9,7 +9,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Ticker;
-import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -18,14 +17,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * A Netty event loop on the simulator's thread and a process's clock. It ends with that process.
  */
-final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
+public final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements EventLoop {
   /** The chance that other threads run between two tasks. */
   private static final double YIELD_PROBABILITY = 0.1;
 
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  private final ProcessThreads threads;
-  private final ReplicaProcess process;
+  private final LoopHost threads;
   private final SeededRandom random;
   private final Ticker ticker;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -33,7 +31,7 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
   private long timerDeadline = NO_DEADLINE;
 
   /** Netty's deadlines must not be negative, so its time starts well before the process's. */
-  private record ProcessTicker(ProcessThreads threads, long initialNanoTime) implements Ticker {
+  private record ProcessTicker(LoopHost threads, long initialNanoTime) implements Ticker {
     @Override
     public long nanoTime() {
       return threads.readClock() - initialNanoTime;
@@ -45,11 +43,10 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
     }
   }
 
-  SimulatedEventLoop(ProcessThreads threads, ReplicaProcess process, SeededRandom random) {
+  public SimulatedEventLoop(LoopHost threads, SeededRandom random) {
     this.threads = threads;
-    this.process = process;
     this.random = random;
-    ticker = new ProcessTicker(threads, process.readClock() - TimeUnit.DAYS.toNanos(1));
+    ticker = new ProcessTicker(threads, threads.readClock() - TimeUnit.DAYS.toNanos(1));
   }
 
   @Override
@@ -71,7 +68,7 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
     for (Runnable dueTask; (dueTask = pollScheduledTask()) != null; ) {
       tasks.add(dueTask);
     }
-    for (Runnable task; process.isRunning() && (task = tasks.poll()) != null; ) {
+    for (Runnable task; threads.isRunning() && (task = tasks.poll()) != null; ) {
       task.run();
       if (task instanceof Future<?> future && !future.isCancelled() && future.cause() != null) {
         threads.reportFailure(future.cause());
@@ -87,7 +84,7 @@ final class SimulatedEventLoop extends AbstractScheduledEventExecutor implements
     long deadline = nextScheduledTaskDeadlineNanos();
     if (deadline >= 0 && deadline < timerDeadline) {
       timerDeadline = deadline;
-      process.schedule(deadline - ticker.nanoTime(), () -> expireTimer(deadline));
+      threads.scheduleTimer(deadline - ticker.nanoTime(), () -> expireTimer(deadline));
     }
   }
 

@@ -11,6 +11,7 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -167,6 +168,22 @@ public final class LocalCluster implements AutoCloseable {
     for (MemberName name : names) {
       start(name);
     }
+  }
+
+  /** Starts a gateway, and waits until it listens. Only {@link #close} ends it with the others. */
+  public ServerProcess startGateway(Address address, String... gatewayOptions)
+      throws IOException, InterruptedException {
+    ServerProcess gateway = starter.startGateway(config, address, List.of(gatewayOptions));
+    gateway.waitForEvent("LISTENING", TIMEOUT);
+    return gateway;
+  }
+
+  /** Like {@link #startGateway(Address, String...)}, on free loopback ports. */
+  public ServerProcess startGateway(String... gatewayOptions)
+      throws IOException, InterruptedException {
+    PortRange ports = PortRange.reserve(Ports.PORTS_PER_PROCESS);
+    portRanges.add(ports);
+    return startGateway(new Address("127.0.0.1", ports.getBasePort()), gatewayOptions);
   }
 
   public void startAll() throws IOException, InterruptedException {

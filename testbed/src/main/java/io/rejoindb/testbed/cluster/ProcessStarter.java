@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts processes, directly or behind a proxy, and remembers each one. Thread-safe. */
 final class ProcessStarter implements AutoCloseable {
+  private static final MemberName GATEWAY_NAME = new MemberName("gateway");
+
   private final Launcher launcher;
   private final Path logDirectory;
   private final Links links;
   private final List<ServerProcess> processes = new ArrayList<>();
+  private final List<ServerProcess> gateways = new ArrayList<>();
   private final Map<Address, ProcessProxy> proxies = new HashMap<>();
   private boolean isClosed;
 
@@ -33,9 +36,7 @@ final class ProcessStarter implements AutoCloseable {
   synchronized ServerProcess startProcess(
       ClusterConfig config, MemberName name, Path volume, Address address, Address listenAddress)
       throws IOException, InterruptedException {
-    if (isClosed) {
-      throw new IOException("cannot start " + name + " because the cluster is closed");
-    }
+    checkOpen(name);
     List<String> arguments = new ArrayList<>();
     arguments.add(config.getLayout().isWitness(name) ? "witness" : "replica");
     arguments.addAll(List.of("--config", config.getFile().toString(), "--name", name.value()));
@@ -56,6 +57,26 @@ final class ProcessStarter implements AutoCloseable {
     return processes.getLast();
   }
 
+  /** Starts a gateway, whose volume is the directory of the logs. */
+  synchronized ServerProcess startGateway(
+      ClusterConfig config, Address address, List<String> options)
+      throws IOException, InterruptedException {
+    checkOpen(GATEWAY_NAME);
+    List<String> arguments = new ArrayList<>(List.of("gateway", "--listen", address.toString()));
+    arguments.addAll(List.of("--config", config.getFile().toString()));
+    arguments.addAll(options);
+    Path logFile = createLogFile(GATEWAY_NAME);
+    Process process = launcher.startProcess(arguments, logFile, logFile);
+    gateways.add(new ServerProcess(GATEWAY_NAME, address, logDirectory, false, logFile, process));
+    return gateways.getLast();
+  }
+
+  private void checkOpen(MemberName name) throws IOException {
+    if (isClosed) {
+      throw new IOException("cannot start " + name + " because the cluster is closed");
+    }
+  }
+
   synchronized List<ServerProcess> getProcesses() {
     return List.copyOf(processes);
   }
@@ -66,6 +87,7 @@ final class ProcessStarter implements AutoCloseable {
     isClosed = true;
     processes.forEach(ServerProcess::requestKill);
     processes.forEach(ServerProcess::kill);
+    gateways.forEach(ServerProcess::kill);
     proxies.values().forEach(ProcessStarter::closeProxy);
   }
 

@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** One run of a replica or witness, with its own log file. */
+/** One run of a replica, witness or gateway, with its own log file. */
 public final class ServerProcess {
   public static final int EXIT_SUPERSEDED = 5;
   public static final int EXIT_VOLUME_FAILED = 4;

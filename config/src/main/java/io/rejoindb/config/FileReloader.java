@@ -1,24 +1,23 @@
-package io.rejoindb.server.lifecycle;
+package io.rejoindb.config;
 
-import io.rejoindb.config.ConfigException;
-import io.rejoindb.server.node.LifecycleEvent;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Rereads a file. If it is invalid, that is logged once and its last contents stay in use. */
-final class FileReloader {
-  private final Node node;
+public final class FileReloader {
   private final BooleanSupplier reloadAction;
   private final Runnable onChanged;
+  private final Consumer<String> errorLog;
   private String lastError = "";
 
   /** Creates a reloader whose {@code reloadAction} returns whether the contents changed. */
-  FileReloader(Node node, BooleanSupplier reloadAction, Runnable onChanged) {
-    this.node = node;
+  public FileReloader(BooleanSupplier reloadAction, Runnable onChanged, Consumer<String> errorLog) {
+    this.errorLog = errorLog;
     this.reloadAction = reloadAction;
     this.onChanged = onChanged;
   }
 
-  void reloadFile() {
+  public void reloadFile() {
     try {
       if (reloadAction.getAsBoolean()) {
         onChanged.run();
@@ -28,7 +27,7 @@ final class FileReloader {
       String error = String.valueOf(invalid.getMessage());
       if (!error.equals(lastError)) {
         lastError = error;
-        node.logEvent(LifecycleEvent.RELOAD_FAILED, error);
+        errorLog.accept(error);
       }
     }
   }

@@ -1,0 +1,161 @@
+package io.rejoindb.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * The commands of a gateway in front of two groups. Key {@code b} is in one, {@code a} in the
+ * other.
+ */
+class GatewayCommandsTest {
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  @Test
+  void clusterLooksLikeOneServer() throws Exception {
+    LocalCluster cluster = startCluster();
+    ServerProcess gateway = cluster.startGateway();
+    TextConnection client = connect(gateway);
+
+    checkStandaloneHandshake(client);
+    checkKeysInSeveralSlots(client);
+    checkTransactions(client, connect(gateway));
+    checkListings(client, cluster);
+  }
+
+  @Test
+  void namespaceRunsAnyKeysAtomicallyAndSeesNoOthers() throws Exception {
+    LocalCluster cluster = startCluster();
+    TextConnection outside = connect(cluster.startGateway());
+    TextConnection client = connect(cluster.startGateway("--namespace", "jobs"));
+    outside.call("MSET a outside {jobs}x outside");
+
+    assertThat(client.sendPipeline("WATCH a b", "MULTI", "MSET a 1 b 2", "RENAME b {c}d", "EXEC"))
+        .endsWith("[OK, OK]");
+    assertThat(outside.call("MGET a {jobs}:0:a {jobs}:0:{c}d")).isEqualTo("[outside, 1, 2]");
+    assertThat(client.listKeys("*")).containsExactly("a", "{c}d");
+    assertThat(client.scanKeys("MATCH {c}* COUNT 1")).containsExactly("{c}d");
+    assertThat(client.call("RANDOMKEY")).isIn("a", "{c}d");
+    assertThat(
+            client.call("RJ.ONCE a a RJ.TXN b IF a VALUE EQ 1 DO 3 SET e a DO 4 RJ.RANGE  AFTER e"))
+        .matches("\\[1, \\[OK, \\[nil, \\[\\[\\{c}d, \\d+, 2]]]]]");
+    assertThat(client.call("GET e")).isEqualTo("a");
+    assertThat(client.call("RJ.TXN a DO 9 GET a")).startsWith("ERR the count of DO");
+    assertThat(client.sendPipeline("RJ.OWNED a DBSIZE", "RJ.ONCE a t RJ.BATCH a DO 2 GET a"))
+        .allMatch(reply -> reply.contains("addresses one group"));
+
+    assertThat(client.sendPipeline("COPY a f DB 3", "SELECT 3", "MGET a f", "DBSIZE", "SELECT 16"))
+        .containsExactly("1", "OK", "[nil, 1]", "1", "ERR DB index is out of range");
+    client.call("MSET " + formatPairs(listKeys(2_500)));
+    assertThat(client.scanKeys("COUNT 300")).hasSize(2_501).doesNotHaveDuplicates();
+    assertThat(client.sendPipeline("DBSIZE", "FLUSHDB", "DBSIZE", "RANDOMKEY", "RESET", "DBSIZE"))
+        .containsExactly("2501", "OK", "0", "nil", "RESET", "3");
+    assertThat(client.call("FLUSHALL")).isEqualTo("OK");
+    assertThat(outside.listKeys("*")).containsExactlyInAnyOrder("a", "{jobs}x");
+  }
+
+  private static void checkStandaloneHandshake(TextConnection client) throws IOException {
+    assertThat(client.call("INFO")).contains("redis_mode:standalone", "cluster_enabled:0");
+    assertThat(client.call("CLUSTER SLOTS")).contains("cluster support disabled");
+    assertThat(client.call("SELECT 1")).contains("--namespace");
+    assertThat(client.sendPipeline("HSET h f 1", "HGETALL h", "HELLO 3", "HGETALL h", "HELLO 2"))
+        .contains("[f, 1]", "map[f, 1]")
+        .anyMatch(reply -> reply.contains("mode, standalone"));
+    assertThat(client.sendPipeline("INCR h", "DEL h", "RJ.ONCE h t INCR h", "RJ.ONCE h t INCR h"))
+        .endsWith("1", "1", "1")
+        .first()
+        .asString()
+        .startsWith("WRONGTYPE");
+  }
+
+  private static void checkKeysInSeveralSlots(TextConnection client) throws IOException {
+    assertThat(
+            client.sendPipeline(
+                "MSET a 1 b 2 {a}c 3 a 4",
+                "MGET b x a {a}c b",
+                "EXISTS a b x b",
+                "UNLINK {a}c b x",
+                "DEL a b h",
+                "MSET a 1 b"))
+        .containsExactly(
+            "OK",
+            "[2, nil, 4, 3, 2]",
+            "3",
+            "2",
+            "2",
+            "ERR wrong number of arguments for 'mset' command");
+    assertThat(client.sendPipeline("MSETNX a 1 b 2", "RENAME a b", "RJ.TXN a DO 3 SET b 1"))
+        .allMatch(reply -> reply.startsWith("CROSSSLOT"));
+    String largeValue = "x".repeat(3 << 20);
+    assertThat(client.sendPipeline("SET a " + largeValue, "GET a", "SET a 1", "GETDEL a"))
+        .containsExactly("OK", largeValue, "OK", "1");
+  }
+
+  private static void checkTransactions(TextConnection client, TextConnection other)
+      throws IOException {
+    assertThat(
+            client.sendPipeline("WATCH a", "MULTI", "INCR a", "PING", "HGET a f", "EXEC").getLast())
+        .startsWith("[1, PONG, WRONGTYPE");
+    client.call("WATCH a {a}missing");
+    other.sendPipeline("SET {a}missing 1", "DEL {a}missing");
+    assertThat(client.sendPipeline("MULTI", "INCR a", "EXEC")).endsWith("nil-array");
+    client.call("WATCH a");
+    other.call("INCR a");
+    assertThat(client.sendPipeline("MULTI", "EXEC", "MULTI", "EXEC"))
+        .containsExactly("OK", "nil-array", "OK", "[]");
+
+    assertThat(client.sendPipeline("MULTI", "INCR a", "INCR b", "EXEC").getLast())
+        .startsWith("CROSSSLOT");
+    assertThat(client.sendPipeline("WATCH a", "MULTI", "INCR b", "EXEC").getLast())
+        .startsWith("CROSSSLOT");
+    assertThat(client.sendPipeline("WATCH a b", "MULTI", "INCR a", "EXEC").getLast())
+        .startsWith("EXECABORT");
+    assertThat(client.sendPipeline("MULTI", "INCR a", "FLUSHALL", "EXEC").getLast())
+        .startsWith("EXECABORT");
+    assertThat(client.sendPipeline("MGET a b", "DEL a")).containsExactly("[2, nil]", "1");
+  }
+
+  /** The gateway's slot map lacks the added group until a listing finds it. */
+  private static void checkListings(TextConnection client, LocalCluster cluster) throws Exception {
+    List<String> keys = listKeys(500);
+    assertThat(client.sendPipeline("MSET " + formatPairs(keys), "DBSIZE")).endsWith("500");
+    cluster.addGroups(3);
+    Cli.assertSucceeds(
+        "move-slots", "--config", cluster.getConfig().getFile(), "--slots=7000-9000", "--to=2");
+
+    assertThat(client.call("DBSIZE")).isEqualTo("500");
+    assertThat(client.listKeys("*")).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(client.scanKeys("COUNT 7")).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(client.call("SCAN 0 MATCH key499 COUNT 1000")).isEqualTo("[0, [key499]]");
+    assertThat(client.call("RANDOMKEY")).isIn(keys);
+    assertThat(client.sendPipeline("FLUSHALL NOW", "FLUSHALL", "SET a 1", "KEYS *", "SCAN x"))
+        .containsExactly("ERR syntax error", "OK", "OK", "[a]", "ERR invalid cursor");
+  }
+
+  private static List<String> listKeys(int keyCount) {
+    return IntStream.range(0, keyCount).mapToObj(index -> "key" + index).toList();
+  }
+
+  private static String formatPairs(List<String> keys) {
+    return keys.stream().map(key -> key + " 1").collect(Collectors.joining(" "));
+  }
+
+  private LocalCluster startCluster() throws Exception {
+    return clusters.start(
+        clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Clusters.STABLE_LEADER));
+  }
+
+  private TextConnection connect(ServerProcess gateway) throws IOException {
+    return clusters.closeLater(new TextConnection(gateway));
+  }
+}

@@ -1,0 +1,274 @@
+package io.rejoindb.acceptance.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
+import io.rejoindb.acceptance.fixture.Launchers;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
+import io.rejoindb.config.Secrets;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.Directories;
+import io.rejoindb.testbed.cluster.Launcher;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import io.rejoindb.transport.TestCertificates;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A gateway's users, limits and stop. Key {@code b} is in group 0, and {@code a} in group 1. */
+class GatewayProcessTest {
+  private static final GroupId GROUP_OF_B = new GroupId(0);
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  @Test
+  void groupWithoutAQuorumFailsOnlyItsOwnSlotsAndLeavesNoHole() throws Exception {
+    LocalCluster cluster = startCluster(2, Cli.getLauncher());
+    ServerProcess gateway = cluster.startGateway("--timeout=3s", "--threads=1");
+    TextConnection client = connect(gateway);
+    TextConnection other = connect(gateway);
+    assertThat(client.call("MSET a 0 b 0")).isEqualTo("OK");
+    List<MemberName> members = cluster.getLayout().getMembers(GROUP_OF_B);
+    cluster.kill(members);
+
+    client.send("INCR b");
+    client.send("INCR a");
+    // The other connection is served while the first command of this one waits.
+    Conditions.waitUntil("the increment of a", () -> callUnchecked(other, "GET a").equals("1"));
+    for (int count = 0; count < 300; count++) {
+      client.send("SET b late");
+    }
+    assertThat(client.readReply()).matches("(NOTAPPLIED|UNKNOWNOUTCOME) .*");
+    assertThat(client.readReply()).isEqualTo("1");
+    for (int count = 0; count < 300; count++) {
+      assertThat(client.readReply()).startsWith("NOTAPPLIED");
+    }
+    assertThatThrownBy(client::readReply).hasMessageContaining("closed the connection");
+    assertThat(other.sendPipeline("DBSIZE", "FLUSHALL"))
+        .allMatch(each -> each.startsWith("NOTAPPLIED"));
+
+    cluster.start(members);
+    cluster.waitUntilHealthy();
+    assertThat(connect(gateway).call("MGET a b")).isEqualTo("[1, 0]");
+  }
+
+  @Test
+  void writeOfAClientThatHasGivenUpIsNotAppliedLater() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    ServerProcess gateway = cluster.startGateway("--timeout=2m");
+    cluster.killAll();
+    try (TextConnection client = new TextConnection(gateway)) {
+      client.send("INCR b");
+    }
+    Conditions.waitUntil(
+        "the end of the connection",
+        () ->
+            fetchPage(gateway, "/metrics")
+                .body()
+                .contains("gateway_connections{role=\"gateway\"} 0"));
+
+    cluster.startAll();
+    assertThat(connect(gateway).call("INCR b")).isEqualTo("1");
+  }
+
+  @Test
+  void clientsThatDoNotReadExhaustNoMemoryAndGetAllRepliesLater() throws Exception {
+    Launcher launcher =
+        Launchers.createWithSetup(
+            clusters.createDirectory(), "[ \"$1\" != gateway ] || export REJOINDB_MEMORY=512MiB");
+    ServerProcess gateway = startCluster(1, launcher).startGateway("--threads=1");
+    TextConnection client = connect(gateway);
+    int keyCount = 100;
+    String padding = "x".repeat(1 << 20);
+    for (int index = 0; index < keyCount; index++) {
+      client.call("SET key" + index + " " + index + padding);
+    }
+
+    // The replies would take twice the heap.
+    List<TextConnection> slowClients = new ArrayList<>();
+    while (slowClients.size() < 5) {
+      slowClients.add(connect(gateway));
+      for (int index = 0; index < keyCount; index++) {
+        slowClients.getLast().send("GET key" + index);
+      }
+    }
+    for (int count = 1; count <= 500; count++) {
+      assertThat(client.call("INCR counter")).isEqualTo(Integer.toString(count));
+    }
+
+    for (int index = 0; index < keyCount; index++) {
+      for (TextConnection slowClient : slowClients) {
+        assertThat(slowClient.readReply()).startsWith(index + "x").hasSizeGreaterThan(1 << 20);
+      }
+    }
+  }
+
+  @Test
+  void stopRefusesNewConnectionsAndAnswersStartedWrites() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    ServerProcess gateway = cluster.startGateway("--timeout=1m");
+    TextConnection client = connect(gateway);
+    assertThat(client.call("INCR b")).isEqualTo("1");
+    assertThat(fetchPage(gateway, "/probes/ready").statusCode()).isEqualTo(200);
+    assertThat(fetchPage(gateway, "/metrics").body())
+        .contains("rejoindb_write_seconds_count{role=\"gateway\"} 1");
+    for (ServerProcess replica : cluster.getAllProcesses()) {
+      replica.pause();
+    }
+
+    client.send("INCR b");
+    gateway.requestStop();
+    gateway.waitForEvent("STOPPING", LocalCluster.TIMEOUT);
+    assertThat(fetchPage(gateway, "/probes/ready").statusCode()).isEqualTo(503);
+    assertThatThrownBy(() -> connect(gateway)).isInstanceOf(ConnectException.class);
+    Thread.sleep(Duration.ofSeconds(2));
+    cluster.getAllProcesses().forEach(ServerProcess::resume);
+
+    assertThat(client.readReply()).isEqualTo("2");
+    assertThatThrownBy(client::readReply).hasMessageContaining("closed the connection");
+    client.close();
+    assertThat(gateway.waitForExit(Duration.ofSeconds(30))).isZero();
+  }
+
+  @Test
+  void clientsNeedTheirOwnPasswordsUntilThoseAreRevoked() throws Exception {
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(createLayout(1), 0, Map.of("security.require_authentication", true)));
+    Secrets secrets = cluster.getConfig().getSecrets();
+    ServerProcess gateway = cluster.startGateway();
+    TextConnection client = connect(gateway);
+    TextConnection reader = connect(gateway);
+
+    assertThat(client.call("GET a")).startsWith("NOAUTH");
+    assertThat(client.call("AUTH application wrong")).startsWith("WRONGPASS");
+    client.call("AUTH " + secrets.readPassword(AccessRole.APPLICATION));
+    assertThat(client.sendPipeline("SET a 1", "FLUSHALL"))
+        .startsWith("OK")
+        .last()
+        .asString()
+        .startsWith("NOPERM");
+    reader.call("HELLO 3 AUTH readonly " + secrets.readPassword(AccessRole.READ_ONLY));
+    assertThat(reader.sendPipeline("GET a", "WATCH a", "MULTI", "GET a", "EXEC", "DBSIZE"))
+        .containsExactly("1", "OK", "OK", "QUEUED", "[1]", "1");
+    assertThat(reader.sendPipeline("SET a 2", "RJ.TXN a DO 3 SET a 2", "MSET a 2 b 2"))
+        .allMatch(reply -> reply.startsWith("NOPERM"));
+
+    assertThat(
+            reader.sendPipeline(
+                "GET a", "GET a", "RJ.TXN a DO 2 GET a", "MULTI", "RJ.TXN a DO 2 GET a", "EXEC"))
+        .containsExactly("1", "1", "[1, [1]]", "OK", "QUEUED", "[[1, [1]]]");
+
+    Path hashesFile = secrets.getPasswordHashesFile();
+    Files.write(
+        hashesFile,
+        Files.readAllLines(hashesFile).stream()
+            .filter(line -> !line.startsWith("readonly"))
+            .toList());
+    assertThatThrownBy(reader::readReply).hasMessageContaining("closed the connection");
+    assertThat(client.call("GET a")).isEqualTo("1");
+  }
+
+  @Test
+  void tlsCoversBothSidesAndFollowsANewAuthority() throws Exception {
+    ExternalPrograms.requireOnPath("redis-cli");
+    LocalCluster cluster = clusters.create(createLayout(1), 0, Map.of("tls.enabled", true));
+    Path tlsDirectory = cluster.getOptions().directory().resolve("tls");
+    TestCertificates.writeFiles(tlsDirectory);
+    ServerProcess gateway = clusters.start(cluster).startGateway("--timeout=1m");
+    assertThat(incrementWithTls(gateway, tlsDirectory)).isEqualTo("1");
+    assertThatThrownBy(() -> connect(gateway).call("PING")).isInstanceOf(Exception.class);
+
+    cluster.killAll();
+    Directories.deleteTree(tlsDirectory);
+    TestCertificates.writeFiles(tlsDirectory);
+    cluster.startAll();
+    gateway.waitForEvent("RELOADED", LocalCluster.TIMEOUT);
+    assertThat(incrementWithTls(gateway, tlsDirectory)).isEqualTo("2");
+  }
+
+  @Test
+  void invalidOptionsAndBusyPortsAreReported() throws Exception {
+    LocalCluster cluster = clusters.create(createLayout(1), 0, Map.of());
+    String config = "--config=" + cluster.getConfig().getFile();
+    String listen = "--listen=" + cluster.startGateway().getAddress();
+
+    Cli.Result busy = Cli.run("gateway", config, listen);
+    assertThat(busy.exitCode()).isOne();
+    assertThat(busy.errorOutput()).startsWith("rejoindb: cannot listen on 127.0.0.1:");
+    for (String option : List.of("--namespace={a}", "--timeout=6m", "--threads=0", "--order=key")) {
+      Cli.Result result = Cli.run("gateway", config, listen, option);
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(result.errorOutput()).contains(option.substring(0, option.indexOf('=')));
+    }
+  }
+
+  private static String incrementWithTls(ServerProcess gateway, Path tlsDirectory)
+      throws IOException {
+    Process process =
+        new ProcessBuilder(
+                "redis-cli",
+                "--tls",
+                "--cacert",
+                tlsDirectory.resolve("ca.crt").toString(),
+                "-p",
+                Integer.toString(gateway.getAddress().port()),
+                "INCR",
+                "a")
+            .redirectErrorStream(true)
+            .start();
+    try (var output = process.inputReader()) {
+      return output.readLine();
+    }
+  }
+
+  private static HttpResponse<String> fetchPage(ServerProcess gateway, String path) {
+    URI uri = URI.create("http://127.0.0.1:" + Ports.getHttpPort(gateway.getAddress()) + path);
+    try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+      return client
+          .sendAsync(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+          .join();
+    }
+  }
+
+  private static String callUnchecked(TextConnection client, String command) {
+    try {
+      return client.call(command);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static ClusterLayout createLayout(int groupCount) {
+    return new ClusterLayout("orders", groupCount, 3, 0);
+  }
+
+  private LocalCluster startCluster(int groupCount, Launcher launcher) throws Exception {
+    return clusters.start(
+        clusters.create(createLayout(groupCount), 0, Clusters.STABLE_LEADER, launcher));
+  }
+
+  private TextConnection connect(ServerProcess gateway) throws IOException {
+    return clusters.closeLater(new TextConnection(gateway));
+  }
+}

@@ -1,0 +1,28 @@
+package io.rejoindb.gateway.command;
+
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.resp.Reply;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * A command with keys, as the replicas get it.
+ *
+ * @param replyMapper turns the replica's reply into the client's
+ */
+record KeyedCommand(CommandSpec spec, byte[][] words, UnaryOperator<Reply> replyMapper) {
+  int computeSlot() {
+    return spec.computeSlot(words);
+  }
+
+  /** Maps an array with one reply for each of {@code mappers}, and returns any other as it is. */
+  static Reply mapReplies(List<UnaryOperator<Reply>> mappers, Reply reply) {
+    return reply instanceof Reply.Array(List<Reply> replies)
+        ? Reply.array(
+            IntStream.range(0, replies.size())
+                .mapToObj(index -> mappers.get(index).apply(replies.get(index)))
+                .toList())
+        : reply;
+  }
+}

@@ -1,0 +1,164 @@
+package io.rejoindb.gateway.command;
+
+import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
+
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.spec.TransactionSyntax;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.Reply;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+
+/**
+ * One database of a keyspace that lives in one slot. Its key {@code k} is stored as {@code
+ * {name}:database:k}, so any of its keys can share a command or transaction.
+ */
+public final class Namespace {
+  public static final int DATABASE_COUNT = 16;
+
+  /** No character of it has a meaning in a glob pattern or a hash tag. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
+
+  private final String name;
+  private final byte[] prefix;
+  private final int slot;
+
+  private Namespace(String name, int database) {
+    this.name = name;
+    prefix = encodeWord("{" + name + "}:" + database + ":");
+    slot = HashSlots.computeSlot(prefix);
+  }
+
+  /** Returns database 0 of {@code name}, or throws an {@link IllegalArgumentException}. */
+  public static Namespace parse(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "expected 1 to 64 letters, digits, '_', '.' or '-', but got \"" + name + "\"");
+    }
+    return new Namespace(name, 0);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  Namespace withDatabase(long database) {
+    if (database < 0 || database >= DATABASE_COUNT) {
+      throw new CommandException("ERR DB index is out of range");
+    }
+    return new Namespace(name, (int) database);
+  }
+
+  int getSlot() {
+    return slot;
+  }
+
+  /** Returns the glob pattern of the stored keys of all databases. */
+  byte[] createPatternOfAllDatabases() {
+    return encodeWord("{" + name + "}:*");
+  }
+
+  /** Returns the stored form of a key, or of a glob pattern. */
+  byte[] addPrefix(byte[] key) {
+    byte[] stored = Arrays.copyOf(prefix, prefix.length + key.length);
+    System.arraycopy(key, 0, stored, prefix.length, key.length);
+    return stored;
+  }
+
+  /** Returns the client's form of a stored key, or {@code reply} if it is no bulk string. */
+  Reply removePrefix(Reply reply) {
+    return reply instanceof Reply.Bulk(byte[] array, int offset, int length)
+        ? Reply.bulk(array, offset + prefix.length, length - prefix.length)
+        : reply;
+  }
+
+  List<Reply> removePrefixes(List<Reply> keys) {
+    return keys.stream().map(this::removePrefix).toList();
+  }
+
+  /** Puts every key of a command, and of those that it runs, into this database. */
+  KeyedCommand rewriteCommand(CommandSpec spec, byte[][] words) {
+    // Nested commands are ranges of the same words, so a word's identity gives its position.
+    IdentityHashMap<byte[], byte[]> replacements = new IdentityHashMap<>(4);
+    UnaryOperator<Reply> replyMapper = collectReplacements(spec, words, replacements);
+    byte[][] rewritten = new byte[words.length][];
+    Arrays.setAll(rewritten, index -> replacements.getOrDefault(words[index], words[index]));
+    return new KeyedCommand(spec, rewritten, replyMapper);
+  }
+
+  /** Returns the mapper of the command's reply. */
+  private UnaryOperator<Reply> collectReplacements(
+      CommandSpec spec, byte[][] words, IdentityHashMap<byte[], byte[]> replacements) {
+    Consumer<byte[]> keyVisitor = key -> replacements.put(key, addPrefix(key));
+    spec.listKeys(words).forEach(keyVisitor);
+    Arguments arguments = new Arguments(spec.getName(), words);
+    return switch (spec.getName()) {
+      case "rj.once" -> {
+        Invocation nested = TransactionSyntax.parseOnce(arguments, keyVisitor);
+        yield collectReplacements(nested.spec(), nested.words(), replacements);
+      }
+      case "rj.txn" -> {
+        List<UnaryOperator<Reply>> stepMappers =
+            TransactionSyntax.parseTransaction(arguments, keyVisitor).steps().stream()
+                .map(step -> collectReplacements(step.spec(), step.words(), replacements))
+                .toList();
+        yield reply -> mapTransactionReply(stepMappers, reply);
+      }
+      case "rj.range" -> {
+        replaceAfterKey(arguments, replacements);
+        yield this::mapRangeReply;
+      }
+      case "copy" -> {
+        replaceTargetDatabase(arguments, replacements);
+        yield UnaryOperator.identity();
+      }
+      default -> UnaryOperator.identity();
+    };
+  }
+
+  private void replaceAfterKey(Arguments arguments, IdentityHashMap<byte[], byte[]> replacements) {
+    for (int index = 2; index + 1 < arguments.getCount(); index++) {
+      if (arguments.getKeyword(index).equals("AFTER")) {
+        byte[] key = arguments.getBytes(++index);
+        replacements.put(key, addPrefix(key));
+      }
+    }
+  }
+
+  private void replaceTargetDatabase(
+      Arguments arguments, IdentityHashMap<byte[], byte[]> replacements) {
+    for (int index = 3; index + 1 < arguments.getCount(); index++) {
+      if (arguments.getKeyword(index).equals("DB")) {
+        byte[] target = arguments.getBytes(2);
+        replacements.put(target, withDatabase(arguments.getLong(++index)).addPrefix(target));
+        replacements.put(arguments.getBytes(index), encodeWord("0"));
+      }
+    }
+  }
+
+  private static Reply mapTransactionReply(List<UnaryOperator<Reply>> stepMappers, Reply reply) {
+    return reply instanceof Reply.Array(List<Reply> fields)
+        ? Reply.array(fields.get(0), KeyedCommand.mapReplies(stepMappers, fields.get(1)))
+        : reply;
+  }
+
+  private Reply mapRangeReply(Reply reply) {
+    if (!(reply instanceof Reply.Array(List<Reply> fields))) {
+      return reply;
+    }
+    List<Reply> rows =
+        ((Reply.Array) fields.get(1))
+            .elements().stream()
+                .map(row -> ((Reply.Array) row).elements())
+                .map(row -> Reply.array(removePrefix(row.get(0)), row.get(1), row.get(2)))
+                .toList();
+    return Reply.array(removePrefix(fields.get(0)), Reply.array(rows));
+  }
+}

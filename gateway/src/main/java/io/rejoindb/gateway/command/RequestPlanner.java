@@ -1,0 +1,149 @@
+package io.rejoindb.gateway.command;
+
+import io.rejoindb.commands.spec.CommandFlag;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Distribution;
+import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.spec.TransactionSyntax;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.gateway.ordering.ClientRequest;
+import io.rejoindb.gateway.ordering.SlotCommand;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes requests of one connection's data commands, and has its database and watched keys. A method
+ * throws a {@link CommandException} for a command that the gateway refuses.
+ */
+public final class RequestPlanner {
+  private static final Set<String> FLUSH_MODES = Set.of("SYNC", "ASYNC");
+
+  private final RandomGenerator random;
+  private @Nullable Namespace namespace;
+  private @Nullable WatchedKeys watchedKeys;
+
+  /** {@code namespace} is null for the keys of the whole cluster. */
+  public RequestPlanner(@Nullable Namespace namespace, RandomGenerator random) {
+    this.namespace = namespace;
+    this.random = random;
+  }
+
+  /** Plans a command outside a transaction. {@code spec} must have validated {@code words}. */
+  public ClientRequest planCommand(CommandSpec spec, byte[][] words) {
+    checkSupported(spec, words);
+    if (!spec.hasKeys()) {
+      return planKeylessCommand(spec, new Arguments(spec.getName(), words));
+    }
+    KeyedCommand command = rewriteCommand(spec, words);
+    int slot = command.computeSlot();
+    if (spec.equals(CommandSpecs.WATCH)) {
+      watchedKeys = watchedKeys == null ? new WatchedKeys() : watchedKeys;
+      return watchedKeys.planWatch(command.words(), slot);
+    }
+    if (slot != CommandSpec.CROSS_SLOT) {
+      SlotCommand.Kind kind = SlotCommand.Kind.selectBatchable(spec.isWrite());
+      return new SlotRequest(slot, kind, command.words(), command.replyMapper());
+    }
+    if (spec.getDistribution() == Distribution.SINGLE_SLOT) {
+      throw createCrossSlotError();
+    }
+    return new SplitRequest(spec, command.words());
+  }
+
+  /** Checks that {@code MULTI} can queue a command. */
+  public static void checkQueueable(CommandSpec spec, byte[][] words) {
+    checkSupported(spec, words);
+    if (spec.hasFlag(CommandFlag.NO_MULTI) || !spec.hasKeys()) {
+      throw new CommandException(
+          "ERR Command '" + spec.getName() + "' not allowed inside a transaction");
+    }
+  }
+
+  /** Plans {@code EXEC}. Returns null if there is no command to run and no key to check. */
+  public @Nullable ClientRequest planTransaction(List<Invocation> invocations) {
+    WatchedKeys watched = watchedKeys == null ? new WatchedKeys() : watchedKeys;
+    watched.checkNotFailed();
+    List<KeyedCommand> commands =
+        invocations.stream().map(each -> rewriteCommand(each.spec(), each.words())).toList();
+    int slot = watched.getSlot();
+    for (KeyedCommand command : commands) {
+      int commandSlot = command.computeSlot();
+      if (commandSlot == CommandSpec.CROSS_SLOT
+          || (slot != CommandSpec.NO_SLOT && slot != commandSlot)) {
+        throw createCrossSlotError();
+      }
+      slot = commandSlot;
+    }
+    return slot == CommandSpec.NO_SLOT ? null : new ExecRequest(slot, commands, watched);
+  }
+
+  public void unwatchKeys() {
+    watchedKeys = null;
+  }
+
+  public long getWatchedBytes() {
+    return watchedKeys == null ? 0 : watchedKeys.getSizeBytes();
+  }
+
+  public void selectDatabase(long database) {
+    if (namespace != null) {
+      namespace = namespace.withDatabase(database);
+    } else if (database != 0) {
+      throw new CommandException(
+          "ERR DB index is out of range; only a gateway with --namespace has several databases");
+    }
+  }
+
+  static CommandException createCrossSlotError() {
+    return new CommandException(
+        "CROSSSLOT Keys in request don't hash to the same slot; give them one {tag}, or use a"
+            + " gateway with --namespace");
+  }
+
+  static CommandException createUnsupportedError(CommandSpec spec) {
+    return new CommandException(
+        "ERR '" + spec.getName() + "' addresses one group; send it to a replica");
+  }
+
+  private static void checkSupported(CommandSpec spec, byte[][] words) {
+    if (spec.getDistribution() == Distribution.FEED_CURSOR
+        || spec.hasFlag(CommandFlag.ROUTER_ONLY)) {
+      throw createUnsupportedError(spec);
+    }
+    if (spec.equals(CommandSpecs.ONCE)) {
+      CommandSpec nested = CommandSpecs.find(words[TransactionSyntax.TOKEN_INDEX + 1]);
+      if (nested != null && nested.hasFlag(CommandFlag.ROUTER_ONLY)) {
+        throw createUnsupportedError(nested);
+      }
+    }
+  }
+
+  private KeyedCommand rewriteCommand(CommandSpec spec, byte[][] words) {
+    return namespace == null
+        ? new KeyedCommand(spec, words, UnaryOperator.identity())
+        : namespace.rewriteCommand(spec, words);
+  }
+
+  private ClientRequest planKeylessCommand(CommandSpec spec, Arguments arguments) {
+    if (spec.hasFlag(CommandFlag.DELETES_ALL_KEYS)
+        && arguments.getCount() > 1
+        && (arguments.getCount() > 2 || !FLUSH_MODES.contains(arguments.getKeyword(1)))) {
+      throw Arguments.createSyntaxError();
+    }
+    if (namespace != null) {
+      return NamespaceCommands.planCommand(namespace, spec, arguments, random);
+    }
+    return switch (spec.getDistribution()) {
+      case GROUP_CURSOR -> new ScanRequest(arguments);
+      case ALL_GROUPS_OK -> new FlushRequest();
+      case ALL_GROUPS_SUM, ALL_GROUPS_ARRAY, ANY_GROUP ->
+          new AllSlotsRead(spec, arguments.words(), random);
+      default -> throw createUnsupportedError(spec);
+    };
+  }
+}

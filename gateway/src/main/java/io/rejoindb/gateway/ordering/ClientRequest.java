@@ -1,0 +1,76 @@
+package io.rejoindb.gateway.ordering;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.resp.Reply;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One command or transaction of a client. It sends any number of {@link SlotCommand}s, and makes
+ * one reply of theirs.
+ */
+public abstract class ClientRequest {
+  /** The scope of a request that sends all its commands in {@link #start}, to several slots. */
+  public static final int SEVERAL_SLOTS = -1;
+
+  /**
+   * The scope of a request that runs alone: after all earlier ones of its connection, and before
+   * all later ones. Only such a request may send further commands when a reply arrives.
+   */
+  public static final int EXCLUSIVE = -2;
+
+  /** A slot, {@link #SEVERAL_SLOTS} or {@link #EXCLUSIVE}. */
+  final int scope;
+
+  // Written by the Sequencer.
+  @Nullable Sequencer sequencer;
+  @Nullable Upstream upstream;
+  @Nullable Consumer<Reply> replyConsumer;
+  @Nullable Reply reply;
+  long sequenceNumber;
+  long heldReplyBytes;
+
+  protected ClientRequest(int scope) {
+    this.scope = scope;
+  }
+
+  /** Returns whether the request may change records. */
+  public abstract boolean isWrite();
+
+  /** Sends the first commands, or completes the request. */
+  protected abstract void start();
+
+  /**
+   * Returns whether the request must not start yet, because it needs the reply to an earlier one.
+   * Later requests wait with it.
+   */
+  protected boolean isAwaitingEarlierReply() {
+    return false;
+  }
+
+  /** Queues a command. {@code replyConsumer} runs once, and never within this call. */
+  protected final void sendCommand(
+      int slot, SlotCommand.Kind kind, byte[][] words, Consumer<Reply> replyConsumer) {
+    getSequencer().addCommand(new SlotCommand(this, slot, kind, words, replyConsumer));
+  }
+
+  /** Ends the request, whose commands must all have their replies. */
+  protected final void complete(Reply result) {
+    getSequencer().completeRequest(this, result);
+  }
+
+  /** Declares that the request refers to none of the replies that it has received so far. */
+  protected final void releaseReplies() {
+    getSequencer().releaseReplies(this);
+  }
+
+  /** See {@link Upstream#findGroupHint}. */
+  protected final int findGroupHint(int slot) {
+    return requireNonNull(upstream).findGroupHint(slot);
+  }
+
+  private Sequencer getSequencer() {
+    return requireNonNull(sequencer);
+  }
+}

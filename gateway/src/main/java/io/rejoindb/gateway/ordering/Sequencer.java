@@ -1,0 +1,451 @@
+package io.rejoindb.gateway.ordering;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.platform.memory.Reservation;
+import io.rejoindb.resp.OverloadErrors;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/**
+ * Runs the requests of one client connection, and delivers their replies in order. Confined to one
+ * loop.
+ *
+ * <p><b>Order.</b> Each slot has at most one call in flight, so no retry can overtake anything. The
+ * commands that queue behind it form the next call: one batch, with one token and one commit.
+ *
+ * <p><b>No holes.</b> A batch is applied whole or not at all, up to the prefix that its reply
+ * names. Once a write has failed, no later write to its slot is sent.
+ *
+ * <p><b>Memory.</b> The connections to the replicas are shared, so their replies are read whether
+ * or not this client reads its own. Calls therefore stop while too many reply bytes are held, and a
+ * reply to reads that does not fit is dropped and requested again. That is safe, because nothing
+ * later was sent to its slot.
+ */
+public final class Sequencer {
+  /** The client's connection. */
+  public interface Client {
+    /** Returns false while delivered replies wait for the socket. {@link #advance} follows. */
+    boolean canAcceptReply();
+
+    /** Is called after replies were delivered. */
+    void onProgress();
+
+    /** Must close the connection, whose requests may be in any state. */
+    void onFailure(RuntimeException failure);
+  }
+
+  /**
+   * The options of a sequencer.
+   *
+   * @param maxHeldReplyBytes beyond it, only the oldest request proceeds
+   * @param maxReplyBytes beyond it, a reply is replaced by an error
+   */
+  public record Options(CommandOrder order, long maxHeldReplyBytes, long maxReplyBytes) {}
+
+  private static final int INITIAL_CALL_LIMIT = 128;
+  private static final int MAX_CALL_LIMIT = 1_024;
+
+  /** A reply of up to this size is kept whatever the budget. The limits on requests bound these. */
+  private static final int SMALL_REPLY_BYTES = 256;
+
+  private static final Reply STOPPED_WRITE =
+      Failures.createNotApplied(
+          "an earlier write of this connection has failed; send both again on a new connection");
+  private static final Reply FAILED_GROUP =
+      Failures.createNotApplied("an earlier command for the same group has failed");
+  private static final Reply CANCELED = Failures.createNotApplied("the connection is closing");
+  private static final Reply CANCELED_WRITE =
+      Failures.createUnknownOutcome("the connection is closing");
+  private static final Reply LOST_WRITE_REPLY =
+      Failures.createUnknownOutcome("the gateway has no memory for the reply");
+
+  private static final Comparator<SlotQueue> OLDEST_FIRST =
+      Comparator.comparingLong(queue -> queue.getFirst().request.sequenceNumber);
+
+  private final TaskLoop loop;
+  private final Client client;
+  private final Reservation replyReservation;
+  private final Options options;
+  private final Runnable advanceTask = this::runScheduledAdvance;
+
+  /** The requests whose replies are not delivered, oldest first. */
+  private final ArrayDeque<ClientRequest> undelivered = new ArrayDeque<>(2);
+
+  /** The end of {@link #undelivered}: those that have not started. */
+  private final ArrayDeque<ClientRequest> unstarted = new ArrayDeque<>(2);
+
+  /** Holds no empty queue. */
+  private final IntObjectHashMap<SlotQueue> queuesBySlot = new IntObjectHashMap<>(2);
+
+  /** The queues without a call in flight. */
+  private final PriorityQueue<SlotQueue> readyQueues = new PriorityQueue<>(1, OLDEST_FIRST);
+
+  private final BitSet stoppedSlots = new BitSet(0);
+
+  /** No write of a request with this or a higher sequence number is sent. */
+  private long firstStoppedNumber = Long.MAX_VALUE;
+
+  private long nextSequenceNumber;
+  private int runningCount;
+
+  /** The scope of the request that has started last. */
+  private int runningScope;
+
+  private int callCount;
+  private int callLimit = INITIAL_CALL_LIMIT;
+  private long heldReplyBytes;
+  private boolean isAdvancing;
+  private boolean isAdvanceScheduled;
+  private boolean hasIndependentWrites;
+  private boolean isCanceled;
+
+  public Sequencer(TaskLoop loop, Client client, Reservation replyReservation, Options options) {
+    this.loop = loop;
+    this.client = client;
+    this.replyReservation = replyReservation;
+    this.options = options;
+  }
+
+  /** Queues {@code request} until {@link #advance}, so that a pipeline forms batches. */
+  public void addRequest(ClientRequest request, Upstream upstream, Consumer<Reply> replyConsumer) {
+    request.sequencer = this;
+    request.upstream = upstream;
+    request.replyConsumer = replyConsumer;
+    request.sequenceNumber = nextSequenceNumber++;
+    undelivered.add(request);
+    unstarted.add(request);
+  }
+
+  /** Refuses the writes of all later requests, because a write before them was not decoded. */
+  public void stopLaterWrites() {
+    firstStoppedNumber = Math.min(firstStoppedNumber, nextSequenceNumber);
+  }
+
+  /** Lets writes follow a failed one, for a client whose writes do not depend on each other. */
+  public void setIndependentWrites(boolean areIndependent) {
+    hasIndependentWrites = areIndependent;
+  }
+
+  /** Returns whether some writes are refused for the rest of the connection's life. */
+  public boolean hasStoppedWrites() {
+    return !hasIndependentWrites
+        && (firstStoppedNumber != Long.MAX_VALUE || !stoppedSlots.isEmpty());
+  }
+
+  public boolean isIdle() {
+    return undelivered.isEmpty();
+  }
+
+  /** Delivers replies, and sends what the order and the limits allow. */
+  public void advance() {
+    if (isAdvancing) {
+      return; // A write to the socket has failed, and has canceled the requests.
+    }
+    boolean hasDelivered = false;
+    isAdvancing = true;
+    try {
+      do {
+        hasDelivered |= deliverReplies();
+        startRequests();
+      } while (sendCalls() || canDeliverReply());
+    } finally {
+      isAdvancing = false;
+    }
+    if (hasDelivered) {
+      replyReservation.forceResize(heldReplyBytes);
+      client.onProgress();
+    }
+  }
+
+  /** Answers all requests at once: with an error, unless their replies have arrived. */
+  public void cancelRequests() {
+    isCanceled = true;
+    for (SlotQueue queue : List.copyOf(queuesBySlot.values())) {
+      Upstream.Call call = queue.call;
+      if (call != null) {
+        endCall(queue);
+        finishCall(queue, call.cancel() && queue.hasSentWrite ? CANCELED_WRITE : CANCELED);
+      }
+    }
+    advance();
+  }
+
+  /**
+   * Cancels all requests once a call has waited for {@code timeoutNanos}. A client that has closed
+   * its socket after a timeout of its own repeats the command elsewhere, so this one must not be
+   * applied much later. One that has only finished sending still gets its replies.
+   */
+  public void cancelRequestsIfSlow(long timeoutNanos) {
+    long waitNanos = 0;
+    for (SlotQueue queue : queuesBySlot.values()) {
+      waitNanos = Math.max(waitNanos, queue.call == null ? 0 : loop.getNanos() - queue.sentNanos);
+    }
+    if (waitNanos >= timeoutNanos) {
+      cancelRequests();
+    } else if (!isIdle()) {
+      loop.scheduleTask(timeoutNanos - waitNanos, () -> cancelRequestsIfSlow(timeoutNanos));
+    }
+  }
+
+  void addCommand(SlotCommand command) {
+    SlotQueue queue = queuesBySlot.get(command.slot);
+    if (queue == null) {
+      queue = new SlotQueue(command.slot);
+      queue.add(command);
+      queuesBySlot.put(command.slot, queue);
+      readyQueues.add(queue);
+    } else {
+      queue.add(command);
+    }
+  }
+
+  void completeRequest(ClientRequest request, Reply reply) {
+    if (request.reply != null) {
+      throw new IllegalStateException("request " + request.sequenceNumber + " completed twice");
+    }
+    request.reply = reply;
+    runningCount--;
+    boolean stopsAllSlots =
+        request.scope == ClientRequest.EXCLUSIVE || options.order == CommandOrder.CONNECTION;
+    if (stopsAllSlots && Failures.isFailure(reply) && request.isWrite()) {
+      firstStoppedNumber = Math.min(firstStoppedNumber, request.sequenceNumber + 1);
+    }
+  }
+
+  void releaseReplies(ClientRequest request) {
+    heldReplyBytes -= request.heldReplyBytes;
+    request.heldReplyBytes = 0;
+  }
+
+  private boolean canDeliverReply() {
+    ClientRequest oldest = undelivered.peek();
+    return oldest != null && oldest.reply != null && (isCanceled || client.canAcceptReply());
+  }
+
+  private boolean deliverReplies() {
+    boolean hasDelivered = false;
+    while (canDeliverReply()) {
+      ClientRequest request = undelivered.remove();
+      releaseReplies(request);
+      requireNonNull(request.replyConsumer).accept(requireNonNull(request.reply));
+      hasDelivered = true;
+    }
+    return hasDelivered;
+  }
+
+  private void startRequests() {
+    while (!unstarted.isEmpty() && canStart(unstarted.element())) {
+      ClientRequest request = unstarted.remove();
+      runningCount++;
+      runningScope = request.scope;
+      if (request.scope == ClientRequest.EXCLUSIVE
+          && request.isWrite()
+          && followsStoppedWrite(request)) {
+        completeRequest(request, STOPPED_WRITE);
+      } else {
+        request.start();
+      }
+    }
+  }
+
+  private boolean followsStoppedWrite(ClientRequest request) {
+    return !hasIndependentWrites
+        && (request.sequenceNumber >= firstStoppedNumber || !stoppedSlots.isEmpty());
+  }
+
+  private boolean canStart(ClientRequest request) {
+    if (runningCount == 0) {
+      return true;
+    }
+    if (request.scope == ClientRequest.EXCLUSIVE
+        || runningScope == ClientRequest.EXCLUSIVE
+        || request.isAwaitingEarlierReply()) {
+      return false;
+    }
+    return options.order == CommandOrder.SLOT
+        || (request.scope == runningScope && request.scope != ClientRequest.SEVERAL_SLOTS);
+  }
+
+  /** Returns whether it has refused a command, which may have completed a request. */
+  private boolean sendCalls() {
+    boolean hasRefused = false;
+    while (!readyQueues.isEmpty() && (isCanceled || canSend(readyQueues.element()))) {
+      SlotQueue queue = readyQueues.remove();
+      if (isCanceled || isStoppedWrite(queue.getFirst())) {
+        answerFirstCommand(queue, isCanceled ? CANCELED : STOPPED_WRITE);
+        requeue(queue);
+        hasRefused = true;
+      } else {
+        sendCall(queue);
+      }
+    }
+    return hasRefused;
+  }
+
+  private boolean canSend(SlotQueue queue) {
+    return callCount < callLimit
+        && ((!queue.hasDroppedReply && heldReplyBytes < options.maxHeldReplyBytes)
+            || (isOldest(queue) && client.canAcceptReply()));
+  }
+
+  private boolean isOldest(SlotQueue queue) {
+    return queue.getFirst().request.sequenceNumber == undelivered.element().sequenceNumber;
+  }
+
+  private boolean isStoppedWrite(SlotCommand command) {
+    return command.kind.isWrite
+        && !hasIndependentWrites
+        && (stoppedSlots.get(command.slot) || command.request.sequenceNumber >= firstStoppedNumber);
+  }
+
+  private void sendCall(SlotQueue queue) {
+    byte[][] words = queue.prepareCall(this::isStoppedWrite);
+    queue.hasDroppedReply = false;
+    queue.sentNanos = loop.getNanos();
+    callCount++;
+    queue.call =
+        queue
+            .getUpstream()
+            .submitCall(words, queue.slot, queue.getFirst().kind, reply -> onReply(queue, reply));
+  }
+
+  private void onReply(SlotQueue queue, Reply reply) {
+    try {
+      processReply(queue, reply);
+    } catch (RuntimeException failure) {
+      client.onFailure(failure);
+    }
+    // The other replies of this read from the socket join the same write to the client.
+    if (!isAdvanceScheduled) {
+      isAdvanceScheduled = true;
+      loop.execute(advanceTask);
+    }
+  }
+
+  private void processReply(SlotQueue queue, Reply reply) {
+    endCall(queue);
+    long replyBytes = ReplySizes.estimateHeapBytes(reply);
+    callLimit =
+        Math.clamp(
+            options.maxHeldReplyBytes / replyBytes, 1, Math.min(callLimit + 1, MAX_CALL_LIMIT));
+    if (replyBytes <= SMALL_REPLY_BYTES || tryReserveOptional(replyBytes)) {
+      acceptReply(queue, reply);
+    } else if (!queue.hasSentWrite && !isOldest(queue)) {
+      queue.hasDroppedReply = true;
+      requeue(queue);
+    } else if (tryReserveRequired(replyBytes)) {
+      acceptReply(queue, reply);
+    } else {
+      finishCall(queue, queue.hasSentWrite ? LOST_WRITE_REPLY : OverloadErrors.NO_REPLY_MEMORY);
+    }
+  }
+
+  private void runScheduledAdvance() {
+    isAdvanceScheduled = false;
+    try {
+      advance();
+    } catch (RuntimeException failure) {
+      client.onFailure(failure);
+    }
+  }
+
+  private boolean tryReserveOptional(long replyBytes) {
+    return heldReplyBytes + replyBytes <= options.maxHeldReplyBytes
+        && replyReservation.tryResize(heldReplyBytes + replyBytes);
+  }
+
+  /** The reply is already in memory, so it cannot wait for the budget. */
+  private boolean tryReserveRequired(long replyBytes) {
+    if (heldReplyBytes + replyBytes <= options.maxReplyBytes
+        && replyReservation.resizeOrWait(heldReplyBytes + replyBytes, () -> {})) {
+      return true;
+    }
+    replyReservation.forceResize(heldReplyBytes);
+    return false;
+  }
+
+  private void acceptReply(SlotQueue queue, Reply reply) {
+    Upstream upstream = queue.getUpstream();
+    finishCall(queue, reply);
+    if (Failures.isFailure(reply)) {
+      failUnsentCommands(upstream, queue.slot);
+    }
+  }
+
+  /** Answers the commands that {@code reply} covers. The others go into the next call. */
+  private void finishCall(SlotQueue queue, Reply reply) {
+    if (queue.sentCount == 1) {
+      answerFirstCommand(queue, reply);
+    } else if (reply instanceof Reply.Array(List<Reply> replies)
+        && !replies.isEmpty()
+        && replies.size() <= queue.sentCount) {
+      replies.forEach(each -> answerFirstCommand(queue, each));
+    } else {
+      failBatch(queue, reply);
+    }
+    requeue(queue);
+  }
+
+  private void failBatch(SlotQueue queue, Reply reply) {
+    Reply error =
+        reply instanceof Reply.SimpleError
+            ? reply
+            : Failures.createUnknownOutcome("the reply to a batch is malformed");
+    if (queue.hasSentWrite) {
+      stoppedSlots.set(queue.slot);
+    }
+    for (int index = 0; index < queue.sentCount; index++) {
+      boolean isRead = !queue.getFirst().kind.isWrite;
+      answerFirstCommand(queue, isRead && Failures.isUnknownOutcome(error) ? FAILED_GROUP : error);
+    }
+  }
+
+  /** Otherwise each batch for a group without a leader would wait for a timeout of its own. */
+  private void failUnsentCommands(Upstream upstream, int failedSlot) {
+    int failedGroup = upstream.findGroupHint(failedSlot);
+    List<SlotQueue> failedQueues =
+        readyQueues.stream()
+            .filter(queue -> upstream.findGroupHint(queue.slot) == failedGroup)
+            .toList();
+    for (SlotQueue queue : failedQueues) {
+      readyQueues.remove(queue);
+      while (!queue.isEmpty()) {
+        answerFirstCommand(queue, FAILED_GROUP);
+      }
+      requeue(queue);
+    }
+  }
+
+  private void answerFirstCommand(SlotQueue queue, Reply reply) {
+    SlotCommand command = queue.removeFirst();
+    if (command.kind.isWrite && Failures.isFailure(reply)) {
+      stoppedSlots.set(queue.slot);
+    }
+    long replyBytes = ReplySizes.estimateHeapBytes(reply);
+    command.request.heldReplyBytes += replyBytes;
+    heldReplyBytes += replyBytes;
+    command.replyConsumer.accept(reply);
+  }
+
+  private void endCall(SlotQueue queue) {
+    queue.call = null;
+    callCount--;
+  }
+
+  private void requeue(SlotQueue queue) {
+    if (queue.isEmpty()) {
+      queuesBySlot.remove(queue.slot);
+    } else {
+      readyQueues.add(queue);
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package io.rejoindb.gateway.session;
+
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.connection.backend.Backend;
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.command.CommandContext;
+import io.rejoindb.connection.command.LocalInterpreter;
+import io.rejoindb.connection.metrics.CommandId;
+import io.rejoindb.connection.session.ClientSession;
+import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.ConnectionMemory;
+import io.rejoindb.connection.session.Credential;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.connection.session.RequestExchange;
+import io.rejoindb.connection.session.Transaction;
+import io.rejoindb.gateway.command.RequestPlanner;
+import io.rejoindb.gateway.ordering.ClientRequest;
+import io.rejoindb.gateway.ordering.Sequencer;
+import io.rejoindb.gateway.ordering.Upstream;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
+import io.rejoindb.transport.NettyTaskLoop;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the commands of one client connection of a gateway. */
+public final class GatewayBackend implements Backend, CommandContext {
+  /** The shortest socket timeout of common libraries. */
+  private static final long ABANDONED_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** {@link CommandId#of} takes a lock that all loops share. */
+  private static final Map<CommandSpec, CommandId> COMMAND_IDS =
+      CommandSpecs.getAll().stream()
+          .filter(CommandSpec::isSupported)
+          .collect(
+              Collectors.toUnmodifiableMap(spec -> spec, spec -> CommandId.of(spec.getName())));
+
+  private final Connection connection;
+  private final ClientSession session;
+  private final LoopEngines engines;
+  private final GatewaySettings settings;
+  private final LocalInterpreter<GatewayBackend> localInterpreter;
+  private final Transaction<Invocation> transaction;
+  private final Sequencer sequencer;
+  private final ConnectionDrainer drainer;
+  private final BooleanSupplier isStopping;
+  private RequestPlanner planner;
+
+  // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
+  private byte[] lastName = new byte[0];
+  private @Nullable CommandSpec lastSpec;
+  private CommandId lastCommandId = CommandId.UNKNOWN;
+
+  private @Nullable Upstream upstream;
+  private @Nullable Credential upstreamCredential;
+  private RespVersion upstreamVersion = RespVersion.RESP2;
+
+  /** Once {@code isStopping} is true, the connection closes between two requests. */
+  public GatewayBackend(
+      Connection connection,
+      LoopEngines engines,
+      GatewaySettings settings,
+      BooleanSupplier isStopping) {
+    this.isStopping = isStopping;
+    this.connection = connection;
+    this.engines = engines;
+    this.settings = settings;
+    session = connection.getSession();
+    planner = new RequestPlanner(settings.namespace(), engines.getRandom());
+    localInterpreter = new LocalInterpreter<>(GatewayCommands.TABLE, this);
+    transaction = new Transaction<>(session.getMemory().requests(), new TransactionExecutor());
+    TaskLoop loop = new NettyTaskLoop(connection.getLoop().getEventLoop());
+    sequencer =
+        new Sequencer(
+            loop,
+            new SequencerClient(),
+            session.getMemory().replies().createReservation(),
+            settings.sequencing());
+    drainer = new ConnectionDrainer(connection, loop);
+  }
+
+  @Override
+  public Exchange interpretCommand(byte[][] arguments) {
+    CommandSpec spec = findSpec(arguments[0]);
+    if (spec == null || !spec.isSupported()) {
+      Exchange local = localInterpreter.tryInterpretCommand(arguments);
+      if (local != null) {
+        return local;
+      }
+    }
+    return spec == null
+        ? localInterpreter.rejectUnknownCommand(arguments)
+        : interpretDataCommand(spec.resolveVariant(session.findRole()), arguments)
+            .setCommand(lastCommandId);
+  }
+
+  private @Nullable CommandSpec findSpec(byte[] name) {
+    if (!Arrays.equals(name, lastName)) {
+      lastName = name;
+      lastSpec = CommandSpecs.find(name);
+      lastCommandId =
+          lastSpec == null
+              ? CommandId.UNKNOWN
+              : COMMAND_IDS.getOrDefault(lastSpec, CommandId.UNKNOWN);
+    }
+    return lastSpec;
+  }
+
+  private Exchange interpretDataCommand(CommandSpec spec, byte[][] words) {
+    Reply error = localInterpreter.findAccessError(spec.getRequiredRole(), spec.getName());
+    error = error != null ? error : spec.validate(words);
+    if (error != null) {
+      return localInterpreter.rejectCommand(error);
+    }
+    try {
+      if (!transaction.isOpen()) {
+        return new PlannedExchange(planner.planCommand(spec, words), selectUpstream(), null);
+      }
+      RequestPlanner.checkQueueable(spec, words);
+      return transaction.queueCommand(
+          new Invocation(spec, words), ConnectionMemory.computeCommandSize(words));
+    } catch (CommandException refusal) {
+      return localInterpreter.rejectCommand(refusal.toReply());
+    }
+  }
+
+  private Upstream selectUpstream() {
+    if (upstream == null
+        || upstreamVersion != session.getVersion()
+        || !Objects.equals(upstreamCredential, session.findCredential())) {
+      upstreamCredential = session.findCredential();
+      upstreamVersion = session.getVersion();
+      upstream = engines.getUpstream(upstreamCredential, upstreamVersion);
+    }
+    return upstream;
+  }
+
+  @Override
+  public void startExchange(Exchange exchange) {
+    if (exchange instanceof PlannedExchange planned) {
+      sequencer.addRequest(planned.request, planned.upstream, planned::setReceivedReply);
+    } else if (exchange.isRefusal()) {
+      sequencer.stopLaterWrites();
+    }
+  }
+
+  @Override
+  public void flush() {
+    sequencer.advance();
+  }
+
+  @Override
+  public void finishPasses() {
+    if (sequencer.hasStoppedWrites() || isStopping.getAsBoolean()) {
+      drainer.closeWhenDrained();
+    }
+  }
+
+  @Override
+  public void recordInput(int byteCount) {
+    drainer.recordInput();
+  }
+
+  @Override
+  public void onInputEnded() {
+    sequencer.cancelRequestsIfSlow(ABANDONED_CALL_TIMEOUT_NANOS);
+  }
+
+  @Override
+  public boolean isIdle() {
+    return sequencer.isIdle();
+  }
+
+  @Override
+  public void cancelRequests() {
+    sequencer.cancelRequests();
+  }
+
+  @Override
+  public Transaction<?> getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  public ClientSession getSession() {
+    return session;
+  }
+
+  @Override
+  public ConnectionContext getConnectionContext() {
+    return connection.getContext();
+  }
+
+  @Override
+  public boolean isClusterMode() {
+    return false;
+  }
+
+  @Override
+  public boolean isPrimary() {
+    return true;
+  }
+
+  @Override
+  public void resetBackend() {
+    planner = new RequestPlanner(settings.namespace(), engines.getRandom());
+    sequencer.setIndependentWrites(false);
+  }
+
+  @Override
+  public void addCapabilities(List<String> capabilities) {
+    if (capabilities.contains("independent-writes")) {
+      sequencer.setIndependentWrites(true);
+    }
+  }
+
+  GatewaySettings getSettings() {
+    return settings;
+  }
+
+  RequestPlanner getPlanner() {
+    return planner;
+  }
+
+  private static final class PlannedExchange extends RequestExchange {
+    final ClientRequest request;
+    final Upstream upstream;
+
+    PlannedExchange(ClientRequest request, Upstream upstream, @Nullable ReplyMapper replyMapper) {
+      super(replyMapper);
+      this.request = request;
+      this.upstream = upstream;
+    }
+
+    @Override
+    public boolean isWrite() {
+      return request.isWrite();
+    }
+  }
+
+  private final class TransactionExecutor implements Transaction.Executor<Invocation> {
+    @Override
+    public @Nullable Exchange createExchange(
+        List<Invocation> commands, Exchange.ReplyMapper mapper) {
+      try {
+        ClientRequest request = planner.planTransaction(commands);
+        return request == null ? null : new PlannedExchange(request, selectUpstream(), mapper);
+      } catch (CommandException refusal) {
+        return Exchange.ofReply(refusal.toReply());
+      }
+    }
+
+    @Override
+    public void unwatchKeys() {
+      planner.unwatchKeys();
+    }
+
+    @Override
+    public long getWatchedBytes() {
+      return planner.getWatchedBytes();
+    }
+  }
+
+  private final class SequencerClient implements Sequencer.Client {
+    /** The writer starts the next reply, and keeps it if the client is not taking its output. */
+    @Override
+    public boolean canAcceptReply() {
+      connection.getReplies().encodeReadyReplies(connection.getLoop());
+      return !connection.getReplies().isReplyStarted();
+    }
+
+    @Override
+    public void onProgress() {
+      connection.advance();
+    }
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      connection.fail(failure);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.rejoindb.gateway.session;
+
+import io.rejoindb.gateway.command.Namespace;
+import io.rejoindb.gateway.ordering.CommandOrder;
+import io.rejoindb.gateway.ordering.Sequencer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a gateway treats every connection.
+ *
+ * @param namespace null for the keys of the whole cluster
+ */
+public record GatewaySettings(@Nullable Namespace namespace, Sequencer.Options sequencing) {
+  private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
+
+  /** Derives the limit on a reply from the heap: each loop may be decoding one. */
+  public static GatewaySettings create(
+      @Nullable Namespace namespace, CommandOrder order, int loopCount) {
+    long maxReplyBytes = Runtime.getRuntime().maxMemory() / 8 / loopCount;
+    return new GatewaySettings(
+        namespace,
+        new Sequencer.Options(
+            order, MAX_HELD_REPLY_BYTES, Math.max(maxReplyBytes, 3 * MAX_HELD_REPLY_BYTES)));
+  }
+}

@@ -1,0 +1,85 @@
+package io.rejoindb.gateway.session;
+
+import io.rejoindb.client.EngineFactory;
+import io.rejoindb.client.EngineHost;
+import io.rejoindb.client.RoutingEngine;
+import io.rejoindb.connection.session.Credential;
+import io.rejoindb.gateway.ordering.SlotCommand;
+import io.rejoindb.gateway.ordering.Upstream;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing engines of one event loop, which its client connections share. There is one for each
+ * credential, so that the replicas check the client's own user, and for each RESP version, so that
+ * replies need no conversion.
+ */
+public final class LoopEngines {
+  private record EngineKey(@Nullable Credential credential, RespVersion version) {}
+
+  private record EngineUpstream(RoutingEngine engine) implements Upstream {
+    @Override
+    public Call submitCall(
+        byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback) {
+      return (kind.isBatchable()
+              ? engine.submit(words, slot, kind.isWrite(), callback)
+              : engine.submitLarge(words, slot, kind.isWrite(), callback))
+          ::cancel;
+    }
+
+    @Override
+    public int findGroupHint(int slot) {
+      return engine.findGroupHint(slot);
+    }
+  }
+
+  private final EngineFactory factory;
+  private final EngineHost host;
+  private final long maxReplyBytes;
+  private final Map<EngineKey, EngineUpstream> upstreams = new HashMap<>();
+
+  public LoopEngines(EngineFactory factory, EngineHost host, GatewaySettings settings) {
+    this.factory = factory;
+    this.host = host;
+    maxReplyBytes = settings.sequencing().maxReplyBytes();
+  }
+
+  Upstream getUpstream(@Nullable Credential credential, RespVersion version) {
+    return upstreams.computeIfAbsent(new EngineKey(credential, version), this::createUpstream);
+  }
+
+  RandomGenerator getRandom() {
+    return host.getRandom();
+  }
+
+  /** Closes the engines whose credential matches {@code isRevoked}. */
+  public void closeEngines(Predicate<Credential> isRevoked) {
+    upstreams
+        .entrySet()
+        .removeIf(entry -> {
+          Credential credential = entry.getKey().credential;
+          boolean isClosing = credential != null && isRevoked.test(credential);
+          if (isClosing) {
+            entry.getValue().engine.close();
+          }
+          return isClosing;
+        });
+  }
+
+  private EngineUpstream createUpstream(EngineKey key) {
+    Credential credential = key.credential;
+    return new EngineUpstream(
+        factory.createEngine(
+            host,
+            credential == null ? "" : credential.getUserName(),
+            credential == null ? null : credential.getPassword(),
+            key.version,
+            maxReplyBytes));
+  }
+}

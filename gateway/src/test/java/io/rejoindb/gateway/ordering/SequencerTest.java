@@ -1,0 +1,236 @@
+package io.rejoindb.gateway.ordering;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.gateway.command.RequestPlanner;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.platform.memory.MemoryUse;
+import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.OverloadErrors;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Scripted replies to the calls of one connection. The simulator has the random cases. */
+class SequencerTest {
+  private static final int MAX_HELD_BYTES = 10_000;
+  private static final int MAX_REPLY_BYTES = 100_000;
+  private static final Reply ONE = Reply.integer(1);
+  private static final Reply TIMED_OUT = Failures.createUnknownOutcome("timed out");
+
+  private final MemoryBudget budget = new MemoryBudget(1 << 20);
+  private final RequestPlanner planner = new RequestPlanner(null, new Random(0));
+  private final Environment environment = new Environment();
+  private final List<Reply> replies = new ArrayList<>();
+  private Sequencer sequencer = createSequencer(CommandOrder.SLOT);
+
+  @Test
+  void slotHasOneCallAndBatchesTheRestFromItsFirstUnansweredCommand() {
+    sendPipeline("INCR a", "INCR b");
+    sendPipeline("INCR a", "GET a", "GET a", "INCR a");
+    assertThat(listCalls()).containsExactly("INCR a", "INCR b");
+
+    answerCall("INCR a", ONE);
+    answerCall("RJ.BATCH DO 2 INCR a DO 2 GET a DO 2 GET a DO 2 INCR a", Reply.array(ONE, ONE));
+    answerCall("GET a", ONE);
+    answerCall("INCR a", ONE);
+    assertThat(replies).hasSize(1);
+
+    answerCall("INCR b", Reply.integer(7));
+    assertThat(replies).containsExactly(ONE, Reply.integer(7), ONE, ONE, ONE, ONE);
+  }
+
+  @Test
+  void connectionOrderWaitsAtEachChangeOfSlotAndStopsAllWrites() {
+    sequencer = createSequencer(CommandOrder.CONNECTION);
+    sendPipeline("GET a", "GET a", "INCR b", "INCR a", "GET a");
+
+    assertThat(listCalls()).hasSize(1);
+    answerCall("RJ.BATCH_RO DO 2 GET a DO 2 GET a", Reply.array(ONE, ONE));
+    assertThat(listCalls()).containsExactly("INCR b");
+    answerCall("INCR b", TIMED_OUT);
+
+    assertThat(listCalls()).containsExactly("GET a");
+    assertThat(replies.getLast().toString()).contains("NOTAPPLIED an earlier write");
+  }
+
+  @Test
+  void failedWriteStopsItsSlotAndFlushesButNoOtherSlotOrRead() {
+    sendPipeline("INCR a");
+    answerCall("INCR a", TIMED_OUT);
+
+    sendPipeline("FLUSHALL", "GET a", "INCR a");
+
+    assertThat(listCalls()).containsExactly("GET a");
+    assertThat(sequencer.hasStoppedWrites()).isTrue();
+    sequencer.setIndependentWrites(true);
+    answerCall("GET a", ONE);
+    assertThat(listCalls()).containsExactly("INCR a");
+  }
+
+  @Test
+  void undecodedWriteStopsOnlyTheWritesBehindIt() {
+    sendPipeline("INCR a");
+    sendPipeline("INCR a");
+    sequencer.stopLaterWrites();
+    sendPipeline("INCR a", "INCR b");
+
+    answerCall("INCR a", ONE);
+    answerCall("INCR a", ONE);
+
+    assertThat(replies).hasSize(4).filteredOn(Failures::isFailure).hasSize(2);
+  }
+
+  @Test
+  void splitWriteThatFailsInOneSlotHasAnUnknownOutcome() {
+    sendPipeline("MSET a 1 b 2");
+
+    answerCall("MSET a 1", Failures.createNotApplied("timed out"));
+    answerCall("MSET b 2", Reply.OK);
+
+    assertThat(replies).singleElement().matches(Failures::isUnknownOutcome);
+  }
+
+  @Test
+  void largeReadIsDroppedUntilItIsOldestAndTheClientReads() {
+    Reply large = Reply.bulk(new byte[2 * MAX_HELD_BYTES]);
+    sendPipeline("GET a", "GET b");
+    environment.canAcceptReply = false;
+
+    answerCall("GET b", large);
+    answerCall("GET a", large);
+    assertThat(listCalls()).isEmpty();
+
+    environment.canAcceptReply = true;
+    sequencer.advance();
+    answerCall("GET b", large);
+    assertThat(replies).containsExactly(large, large);
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void replyBeyondTheLimitBecomesAnErrorThatIsTrue() {
+    Reply huge = Reply.bulk(new byte[MAX_REPLY_BYTES]);
+    sendPipeline("GET a", "GETDEL b");
+
+    answerCall("GET a", huge);
+    answerCall("GETDEL b", huge);
+
+    assertThat(replies.getFirst()).isEqualTo(OverloadErrors.NO_REPLY_MEMORY);
+    assertThat(replies.getLast()).matches(Failures::isUnknownOutcome);
+  }
+
+  @Test
+  void cancellationAnswersEverythingAndSendsNothing() {
+    sendPipeline("INCR a");
+    sendPipeline("INCR a", "DBSIZE", "GET b");
+
+    sequencer.cancelRequests();
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies)
+        .extracting(reply -> ((Reply.SimpleError) reply).code())
+        .containsExactly("UNKNOWNOUTCOME", "NOTAPPLIED", "NOTAPPLIED", "NOTAPPLIED");
+  }
+
+  private Sequencer createSequencer(CommandOrder order) {
+    return new Sequencer(
+        environment,
+        environment,
+        budget.openAccount(MemoryUse.REPLIES).createReservation(),
+        new Sequencer.Options(order, MAX_HELD_BYTES, MAX_REPLY_BYTES));
+  }
+
+  private void sendPipeline(String... commands) {
+    for (String command : commands) {
+      byte[][] words =
+          Stream.of(command.split(" ", -1))
+              .map(word -> word.getBytes(UTF_8))
+              .toArray(byte[][]::new);
+      sequencer.addRequest(
+          planner.planCommand(Objects.requireNonNull(CommandSpecs.find(words[0])), words),
+          environment,
+          replies::add);
+    }
+    sequencer.advance();
+  }
+
+  private Set<String> listCalls() {
+    return environment.callbacksByCall.keySet();
+  }
+
+  private void answerCall(String call, Reply reply) {
+    assertThat(listCalls()).contains(call);
+    environment.callbacksByCall.remove(call).accept(reply);
+    while (!environment.tasks.isEmpty()) {
+      environment.tasks.remove().run();
+    }
+  }
+
+  private static final class Environment implements TaskLoop, Upstream, Sequencer.Client {
+    final Map<String, Consumer<Reply>> callbacksByCall = new LinkedHashMap<>();
+    final Queue<Runnable> tasks = new ArrayDeque<>();
+    boolean canAcceptReply = true;
+
+    /** A call is named by its words, without the routing key of a batch. */
+    @Override
+    public Call submitCall(
+        byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback) {
+      String call =
+          Stream.of(words)
+              .map(word -> new String(word, UTF_8))
+              .collect(Collectors.joining(" "))
+              .replaceFirst("^(RJ.BATCH\\w*) \\d+", "$1");
+      assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
+      assertThat(callbacksByCall.put(call, callback)).isNull();
+      return () -> callbacksByCall.remove(call) != null && kind.isWrite();
+    }
+
+    @Override
+    public int findGroupHint(int slot) {
+      return 2 * slot / HashSlots.SLOT_COUNT;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public long getNanos() {
+      return 0;
+    }
+
+    @Override
+    public ScheduledTask scheduleTask(long delayNanos, Runnable task) {
+      throw new UnsupportedOperationException("no test uses a timer");
+    }
+
+    @Override
+    public boolean canAcceptReply() {
+      return canAcceptReply;
+    }
+
+    @Override
+    public void onProgress() {}
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      throw failure;
+    }
+  }
+}

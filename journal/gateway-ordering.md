@@ -1,0 +1,37 @@
+# Keeping a connection's order through a gateway
+
+## Problem
+
+A gateway shares a few connections to each leader among thousands of clients, and retries a command after a leader change or a slot move. A retry must not overtake
+the same client's later command, a failed write must not be followed by a later one, and no write may be applied twice. Stock cluster clients fail all three in some cases.
+
+## Options for the order
+
+| Option | Why not, or why |
+| --- | --- |
+| Send everything at once, and name each write's predecessor in its token | Replicas need state for each client connection, which must move with slots. A retried read can still see the connection's own later write, so writes would wait for earlier reads anyway. Not built. |
+| One upstream connection for each client and group | 20,000 clients and 400 groups are 8 million sockets. Not built. |
+| One command in flight for each connection and slot | Correct, but a pipeline on one slot gets one command per commit. |
+| **The same, with the waiting commands as one batch** | Chosen. A batch has one token and one commit, so it cannot have a hole, and replicas need no ordering state. A command waits for at most one earlier call. |
+
+A token stores the replies of its batch, reads included. So a replica ends a batch before a large reply, and a batch that starts with a read holds no write.
+
+## Order between slots
+
+One server orders all commands of a connection. Across groups, that needs a wait for a commit at each change of slot, so a library that shares one connection among all callers
+would get one write per commit. The default orders each slot, which is what a sharding proxy gives. `--order connection` and namespaces give the total order.
+
+## After a failed write
+
+RESP cannot tell whether the client has read an error, so any rule that accepts writes again on the same connection is a guess. Closing at once is worse: redis-py repeats a whole
+pipeline after a close, with the writes that had succeeded. So the refusal lasts for the connection's life, and the close waits for a boundary between requests.
+
+## Slow clients
+
+A shared connection must be read even if one of its clients does not read. Limiting the calls in flight is not enough, because a reply's size is unknown: 128 reads of 8 MiB are 1 GiB.
+A reply to reads that does not fit is therefore dropped, and requested again when it is the oldest. Nothing later has been sent to its slot, so the order holds. The mutant that also drops
+the replies of writes applies them twice.
+
+## Commands on all slots
+
+No slot map is trusted. Each group returns its slots with its result, from one state, and the gateway asks again until the answers partition the keyspace. A cursor holds its slot, so a scan follows a move.

@@ -1,0 +1,169 @@
+package io.rejoindb.simulation.gateway;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+
+import io.rejoindb.gateway.ordering.CommandOrder;
+import io.rejoindb.gateway.ordering.Sequencer;
+import io.rejoindb.gateway.session.GatewaySettings;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.kernel.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** The clients of one gateway, from the creation of their keys to the checks of the result. */
+public final class GatewayLoad {
+  /** Outlasts every fault, so that no request may fail. */
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final long REPLY_TIMEOUT = 150 * SECOND;
+  private static final int MAX_PENDING_COUNT = 80;
+  private static final int MAX_OPERATION_COUNT = 1_500;
+  private static final long REDUCED_INTERVAL = 100 * MILLISECOND;
+  private static final int MAX_ATTEMPT_COUNT = 200;
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final SeededRandom random;
+  private final SimulatedGateway gateway;
+  private final GatewayOperations operations;
+  private final List<GatewayClient> clients = new ArrayList<>();
+  private final int clientCount;
+  private final int maxPipelineLength;
+  private final long meanInterval;
+  private int connectionCount;
+  private int operationCount;
+  private boolean isStopped;
+
+  public GatewayLoad(Environment environment, ReplicaNetwork network) {
+    this.environment = environment;
+    loop = environment.loop();
+    random = environment.random().fork();
+    Duration timeout =
+        random.nextBoolean() ? LONG_TIMEOUT : Duration.ofMillis(random.drawLogUniform(150, 1_500));
+    Sequencer.Options sequencing =
+        new Sequencer.Options(
+            random.drawChance(0.2) ? CommandOrder.CONNECTION : CommandOrder.SLOT,
+            random.drawLogUniform(1_000, 1 << 20),
+            64 << 20);
+    environment.trace().recordDecision("plan", () -> sequencing + " with the timeout " + timeout);
+    gateway =
+        new SimulatedGateway(environment, network, new GatewaySettings(null, sequencing), timeout);
+    operations = new GatewayOperations(environment, !timeout.equals(LONG_TIMEOUT));
+    clientCount = random.nextInt(1, 6);
+    maxPipelineLength = random.drawElement(List.of(2, 8, 30));
+    meanInterval = random.drawLogUniform(2 * MILLISECOND, 40 * MILLISECOND);
+  }
+
+  public void createKeys() {
+    operations.listKeys().forEach(key -> executeUntilSuccess("SET", key, ""));
+  }
+
+  public void start() {
+    long interval = operationCount < MAX_OPERATION_COUNT ? meanInterval : REDUCED_INTERVAL;
+    loop.schedule(
+        random.drawExponential(interval),
+        () -> {
+          if (!isStopped) {
+            sendPipeline();
+            start();
+          }
+        });
+  }
+
+  public void stop() {
+    isStopped = true;
+  }
+
+  /** Checks all replies against the final values. All faults must have ended. */
+  public void checkHistory() {
+    waitUntil(() -> clients.stream().allMatch(client -> client.getPendingCount() == 0));
+    for (AppendHistory history : operations.listHistories()) {
+      history.checkOperations(((Reply.Bulk) executeUntilSuccess("GET", history.getKey())).toText());
+    }
+  }
+
+  /** Sends {@code FLUSHALL} while slots move. If that succeeds, no key may be left afterwards. */
+  public void flushDuringMoves(Runnable moveEnder) {
+    loop.runFor(random.nextLong(SECOND));
+    Reply reply = executeCommand("FLUSHALL");
+    moveEnder.run();
+    Reply keyCount = executeUntilSuccess("DBSIZE");
+    boolean isFlushed = reply.equals(Reply.OK);
+    environment
+        .counters()
+        .increment(isFlushed ? GatewayPath.FLUSH_FINISHED : GatewayPath.FLUSH_FAILED);
+    boolean isRefused = GatewayOperations.hasCode(reply, "NOTAPPLIED");
+    if (!GatewayOperations.hasCode(reply, "UNKNOWNOUTCOME")
+        && !((isFlushed || isRefused)
+            && keyCount.equals(Reply.integer(isFlushed ? 0 : operations.listKeys().size())))) {
+      throw new Violation(
+          "GatewayCoversAllSlots", "FLUSHALL got " + reply + ", and left " + keyCount);
+    }
+  }
+
+  public void requireReleasedResources() {
+    clients.forEach(GatewayClient::close);
+    if (!loop.runUntil(gateway::hasReleasedResources, REPLY_TIMEOUT)) {
+      throw new Violation("GatewayReleasesResources", "a connection or its memory is left");
+    }
+  }
+
+  private void sendPipeline() {
+    clients.removeIf(GatewayClient::isClosed);
+    int index = random.nextInt(clientCount);
+    if (index >= clients.size()) {
+      clients.add(openConnection());
+    }
+    GatewayClient client = clients.get(Math.min(index, clients.size() - 1));
+    if (client.getPendingCount() < MAX_PENDING_COUNT) {
+      int length = operationCount < MAX_OPERATION_COUNT ? random.nextInt(maxPipelineLength) + 1 : 1;
+      for (int count = 0; count < length; count++) {
+        operations.addOperation(client);
+      }
+      operationCount += length;
+      client.flush();
+    }
+    if (random.drawChance(0.01)) {
+      loop.schedule(random.drawLogUniform(MILLISECOND / 10, 100 * MILLISECOND), client::close);
+    }
+  }
+
+  private GatewayClient openConnection() {
+    return new GatewayClient(++connectionCount, environment, gateway);
+  }
+
+  private Reply executeCommand(String... words) {
+    GatewayClient client = openConnection();
+    List<Reply> replies = new ArrayList<>();
+    client.addCommand(replies::add, words);
+    client.flush();
+    waitUntil(() -> !replies.isEmpty());
+    client.close();
+    return replies.getFirst();
+  }
+
+  /** Without faults, a command fails only because a seed's timeout is short. */
+  private Reply executeUntilSuccess(String... words) {
+    Reply reply = executeCommand(words);
+    for (int attemptCount = 1; reply instanceof Reply.SimpleError; attemptCount++) {
+      if (attemptCount == MAX_ATTEMPT_COUNT) {
+        throw new Violation("GatewayRecovers", List.of(words) + " still gets " + reply);
+      }
+      loop.runFor(REDUCED_INTERVAL);
+      reply = executeCommand(words);
+    }
+    return reply;
+  }
+
+  private void waitUntil(BooleanSupplier areAnswered) {
+    if (!loop.runUntil(areAnswered, REPLY_TIMEOUT)) {
+      throw new Violation("GatewayAnswersEveryRequest", "a request has no reply");
+    }
+  }
+}

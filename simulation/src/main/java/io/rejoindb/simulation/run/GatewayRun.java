@@ -1,0 +1,103 @@
+package io.rejoindb.simulation.run;
+
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+
+import io.rejoindb.simulation.control.BallotOperator;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.simulation.control.Convergence;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.control.InitCommand;
+import io.rejoindb.simulation.control.MoveOperator;
+import io.rejoindb.simulation.fault.FaultInjector;
+import io.rejoindb.simulation.fault.FaultMix;
+import io.rejoindb.simulation.gateway.GatewayLoad;
+import io.rejoindb.simulation.gateway.ReplicaNetwork;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.serving.GroupLinks;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One seed with a gateway in front of groups that change their leaders and move slots. */
+final class GatewayRun {
+  private static final int MAX_FAULT_COUNT = 12;
+
+  /** Exceeds the longest delay of a message between groups. */
+  private static final long SETTLING_TIME = 4 * SECOND;
+
+  private final Environment environment;
+  private final Checkers.Scope scope;
+  private final SeededRandom random;
+  private final RunPlan plan;
+  private final GroupLinks links;
+  private final ReplicaNetwork network;
+  private final BallotOperator ballots;
+  private final List<Group> groups = new ArrayList<>();
+  private final List<FaultInjector> injectors = new ArrayList<>();
+
+  GatewayRun(Environment environment, Checkers.Scope scope) {
+    this.environment = environment;
+    this.scope = scope;
+    random = environment.random().fork();
+    plan = RunPlan.draw(random, RunProfile.LEADER_CHANGES);
+    ClusterLayout layout = SeededRun.createLayout(random.nextInt(2, 4));
+    links = new GroupLinks(environment, layout, GroupLinks.Settings.RELIABLE);
+    network = new ReplicaNetwork(environment, links, plan.workload().serving());
+    ballots = new BallotOperator(environment, links);
+  }
+
+  Verdict execute() {
+    links.listGroups().forEach(this::startGroup);
+    requireConvergence();
+    ballots.start();
+    ballots.requireConfirmation();
+    GatewayLoad load = new GatewayLoad(environment, network);
+    load.createKeys();
+
+    MoveOperator operator = new MoveOperator(environment, links);
+    load.start();
+    operator.start();
+    network.startFaults();
+    injectors.forEach(FaultInjector::start);
+    for (int count = random.nextInt(MAX_FAULT_COUNT) + 1; count > 0; count--) {
+      random.drawElement(injectors).runUntilNextFault();
+    }
+    load.stop();
+    operator.stop();
+    network.stopFaults();
+    injectors.forEach(FaultInjector::stop);
+    requireConvergence();
+    endMoves(operator);
+    load.checkHistory();
+
+    MoveOperator flushOperator = new MoveOperator(environment, links);
+    flushOperator.start();
+    load.flushDuringMoves(() -> endMoves(flushOperator));
+    load.requireReleasedResources();
+    return Verdict.CONVERGED;
+  }
+
+  private void startGroup(GroupId id) {
+    Environment groupEnvironment = environment.withActorPrefix(id + ":");
+    Group group = Group.create(groupEnvironment, plan.shape(), plan.settings(), scope);
+    InitCommand init = new InitCommand(groupEnvironment, group.scheduler(), 0);
+    network.addGroup(id, group.cluster());
+    groups.add(group);
+    injectors.add(new FaultInjector(group, FaultMix.drawLeaderChanges(random), init));
+    group.scheduler().startAll();
+    init.start();
+  }
+
+  private void requireConvergence() {
+    groups.forEach(
+        group -> new Convergence(group).requireConvergence(SeededRun.CONVERGENCE_TIMEOUT));
+  }
+
+  private void endMoves(MoveOperator operator) {
+    operator.stop();
+    environment.loop().runFor(SETTLING_TIME);
+    operator.requireEndOfMoves(ballots);
+  }
+}

@@ -1,0 +1,58 @@
+package io.rejoindb.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Shows that the gateway passes its seeds, and that each of its mechanisms is needed for that. */
+class GatewayMutationTest {
+  private static final int PASSING_SEED_COUNT = 200;
+  private static final int MAX_SEED_COUNT = 1_000;
+
+  @TempDir Path classDirectory;
+
+  @Test
+  void unchangedGatewayPasses() {
+    assertThat(
+            LongStream.range(0, PASSING_SEED_COUNT)
+                .parallel()
+                .filter(seed -> !new MutantRunner().apply(MutantRunner.GATEWAY, seed).isEmpty()))
+        .as("the failed seeds")
+        .isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          writes have no token ~ LoopEngines ~ engine.submit(words, slot, kind.isWrite(), callback) ~ engine.submit(words, slot, false, callback) ~ GatewayWritesApplyOnce
+          a slot has concurrent calls ~ Sequencer ~ SlotQueue queue = queuesBySlot.get(command.slot); ~ SlotQueue queue = null; ~ GatewayKeepsOrder
+          writes follow a failed one ~ Sequencer ~ stoppedSlots.get(command.slot) ~ false ~ GatewayLeavesNoHoles
+          the reply to a write is dropped ~ Sequencer ~ !queue.hasSentWrite && !isOldest(queue) ~ !isOldest(queue) ~ GatewayWritesApplyOnce
+          EXEC does not wait for WATCH ~ ExecRequest ~ return watchedKeys.isPending(); ~ return false; ~ GatewayWatchHolds
+          overlapping results are added ~ SurveyRequest ~ earlier.slots.intersects(slots) ~ earlier.slots.equals(slots) ~ GatewayCoversAllSlots
+          the slot map is trusted ~ SurveyRequest ~ if (missingSlots.isEmpty()) { ~ if (missingSlots.isEmpty() || results.size() > 1) { ~ GatewayCoversAllSlots
+          a scan ends with its group ~ ScanRequest ~ cursor = page.cursor(); ~ cursor = keys.size() < requestedCount ? 0 : page.cursor(); ~ GatewayCoversAllSlots
+          a refused flush counts as done ~ FlushRequest ~ !haveSlotsChanged && outcome ~ haveSlotsChanged || outcome ~ GatewayCoversAllSlots
+          """)
+  void mutantGivesAWrongAnswer(
+      String description, String className, String original, String replacement, String invariant)
+      throws Exception {
+    Patch patch = new Patch(className, original, replacement);
+    var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
+
+    assertThat(
+            LongStream.range(0, MAX_SEED_COUNT)
+                .parallel()
+                .anyMatch(seed -> runner.apply(MutantRunner.GATEWAY, seed).equals(invariant)))
+        .as(description)
+        .isTrue();
+  }
+}
