@@ -65,6 +65,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [slot-moves](slot-moves.md): Moving slots between groups
 - [growth](growth.md): Adding groups, slot maps and rebalancing
 - [change-feed](change-feed.md): The change feed
+- [latest-restore-point](latest-restore-point.md): What a restore takes by default, and backups in the simulator
 - [point-in-time-restore](point-in-time-restore.md): The archive, restores, export and import
 
 ## Clients and networking

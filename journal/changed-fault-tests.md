@@ -243,3 +243,17 @@ These await a second reader. [client-profiles](client-profiles.md) gives the rea
 | `TopologyRepliesTest`, `StockClientsTest.lettuceLeavesALeaderThatDoesNotReturn` | A dead former leader is listed. Lettuce gets the manual's timeout, and may fail reads until it has found the successor; before, its first call succeeded with the default timeout. |
 | `StockClientsTest`: Lettuce's legacy `KEYS` | The expected failure demanded the group's keys. The test now demands an error instead of another group's keys. |
 | `ClientRoutingTest.lettuceOmitsNoGroupAfterALeaderIsKilled` | A command timeout of 10 s, which now ends each call |
+
+## Backup and tools
+
+These await a second reader. [latest-restore-point](latest-restore-point.md) and the files in `bugs` give the reasons.
+
+| Test | What changed |
+| --- | --- |
+| `ChangeOutputTest`, `IdlePipeTest` (now `CursorFileTest`) | The cases of a cursor file behind a pipe became a test of its refusal. The case of an emptied group writes to a file. |
+| Three import cases in `RestoreCompletenessTest` and `PointInTimeRestoreTest`; `ImportOrderTest` | They expected a deleted key to be written again. They now expect a refusal, and then pass `--restart` or `--keep-deleted`. The case of a truncated hash repeats with `--restart`. |
+| `UnarchivedClaimCheckTest`, `ClusterArchiverTest`, four cases in `RestoreCompletenessTest`, four in `MovedSlotsRestoreTest` | Deleted with claims. The simulator's `RestoresAreExact` checks the owners under forced recoveries. |
+| `LoggedClockCheckTest`, four cases in `RestoreCompletenessTest` | Deleted: they ran the tools against live clusters of 0.1.0 or ad7e6fde. `SampleArchivesTest` reads the stored data. `MarkSequenceTest` has the case without marks as a unit test. |
+| `theArchiverReportsAGroupOfItsBackupThatItsConfigurationLacks`, and the same step in `PointInTimeRestoreTest` | The archiver must now archive that group, instead of reporting it. |
+| `anArchiverWhoseWriteHangsIsBehind`, `eachAppendAndEachResumptionSyncsTheSegment` | A hung sync replaces the FIFO, and a recording `Disk` replaces the JFR events, since the archive now writes through `Disk`. |
+| `oneRestoredGroupServesWithoutTheOthers` (now `…WhileAnotherWaits`) | **Weaker:** two members of the other group run, because every recovery now hears its observers. |

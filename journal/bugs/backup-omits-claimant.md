@@ -13,3 +13,5 @@
 **Limit.** A returned group that has [not learned of the claim](lost-group-returns.md) reports no dispute, and serves the same outdated rows to clients.
 
 **Test.** `RestoreCompletenessTest.aBackupDoesNotOmitAStoppedClaimant`.
+
+**Outcome.** Claims [no longer exist](../latest-restore-point.md#claims-are-gone), so the check, its option and its tests are deleted. Backups and the archiver take the groups from the logs: `RestoreCompletenessTest.theArchiverFollowsAGroupThatItsConfigurationLacks`.

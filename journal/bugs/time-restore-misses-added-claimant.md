@@ -18,3 +18,5 @@ Times after its latest backup then need `--no-claims-by` until the addition is c
 **Tests.** In `UnarchivedClaimCheckTest`: `refusesATimeIfAConfiguredGroupHasNeverAnswered`, `refusesATimeIfOnlyALaterBackupHasTheClaimant` and `refusesATimeIfOnlyASegmentNamesTheClaimant`.
 `ClusterArchiverTest` checks which groups the archiver records. Its cases with an outdated and a missing bootstrap file are expected to fail.
 So is `UnarchivedClaimCheckTest.refusesATimeAfterAClaimByAGroupThatNoFileNames`, which shows the result of an unrecorded group. No test runs an earlier build's archiver.
+
+**Outcome.** Claims [no longer exist](../latest-restore-point.md#claims-are-gone), so the check, its option and its tests are deleted. Backups and the archiver take the groups from the logs: `RestoreCompletenessTest.theArchiverFollowsAGroupThatItsConfigurationLacks`.

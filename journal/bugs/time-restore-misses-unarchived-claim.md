@@ -23,3 +23,5 @@ The check also covers the groups that were added after the backup. One that the 
 
 **Tests.** `UnarchivedClaimCheckTest`, in which `refusesATimeAfterAClaimByAGroupThatNoFileNames` is expected to fail. `MovedSlotsRestoreTest.volumesOfAGroupWithoutSlotsAreRestoredOnlyToOneIndex` restores a time after a pause with the option.
 `aTimeIsRestoredAfterAnArchiverPauseBeyondTheArchiveOfAGroupWithoutSlots`, expected to fail, omits it and shows the cost.
+
+**Outcome.** Claims [no longer exist](../latest-restore-point.md#claims-are-gone), so the check, its option and its tests are deleted. Backups and the archiver take the groups from the logs: `RestoreCompletenessTest.theArchiverFollowsAGroupThatItsConfigurationLacks`.

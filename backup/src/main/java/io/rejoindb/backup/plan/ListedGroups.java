@@ -1,12 +1,15 @@
 package io.rejoindb.backup.plan;
 
+import io.rejoindb.config.BallotState;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupChanges;
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +31,21 @@ public final class ListedGroups {
       int minIdLimit,
       Collection<Map.Entry<GroupId, SlotOwnership>> logs) {
     Set<GroupId> removedGroups = new TreeSet<>(configured.changes().removedGroups());
+    GroupList listedGroups =
+        logs.stream()
+            .map(log -> log.getValue().ballotState())
+            .max(
+                Comparator.comparingInt(BallotState::assignedNumber)
+                    .thenComparingInt(state -> state.lock().number()))
+            .orElse(BallotState.NONE)
+            .groups();
+    removedGroups.addAll(listedGroups.removedGroups());
     Set<GroupId> namedGroups = new TreeSet<>();
-    int idLimit = minIdLimit;
+    int idLimit = Math.max(minIdLimit, listedGroups.idLimit());
     for (Map.Entry<GroupId, SlotOwnership> log : logs) {
       SlotOwnership ownership = log.getValue();
       namedGroups.add(log.getKey());
-      // BALLOT
+      // Before the first ballot, only a release names an added group.
       ownership.assignments().stream()
           .map(SlotAssignment::recipient)
           .filter(Objects::nonNull)
