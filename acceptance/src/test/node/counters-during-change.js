@@ -2,7 +2,7 @@
 //
 // Increments counters in pipelines of ioredis, and prints "ready". After a line of standard input,
 // it prints "OK" or the first wrong result.
-const { Cluster } = require('ioredis');
+import { Cluster } from 'ioredis';
 
 const CALLER_COUNT = 8;
 const PIPELINE_LENGTH = 4;
