@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.faults;
 
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
@@ -80,8 +81,10 @@ class WitnessTest {
     if (!isWitnessTrusted) {
       declareLostOnceAwaited(cluster, members.getFirst());
     } else if (damage == Damage.EMPTY) {
-      // One witness vouches for one member.
-      declareLostOnceAwaited(cluster, members.get(1));
+      // One witness stands in for only one of the two members.
+      cluster.waitUntil(GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
+      assertGroupRefuses(cluster, members.subList(1, 5));
+      Cli.assertSucceeds("declare-lost", "--config=" + cluster.getConfig().getFile(), members.get(1).value());
     }
     Instant startTime = Instant.now();
 

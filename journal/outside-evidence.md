@@ -1,0 +1,70 @@
+# Outside evidence in a recovery
+
+## The problem
+
+Three faults were reproduced on 4e782122 with real processes or in the simulator.
+
+1. A write was on A, B and C while the witness was `ABSENT`. B and C came back rolled back, and A on an empty volume, its own being intact and detached. The group lost the write with three of five disks intact.
+2. A group on old copies served after 5 s if its neighbors had not started.
+3. It served on after those neighbors and the witness had started, and `status --check` passed.
+
+## Empty volumes
+
+| Option | Result |
+| --- | --- |
+| Every empty volume needs a declaration | Closes the case of a rolled-back witness too, but each wipe that meets a cold restart needs an operator. Not built. |
+| A matching witness voter vouches for any number of members | Unsafe. The witness learns lazily of a write that four data members have. With two of those empty and two rolled back, it is lost although three disks are intact. This is the mutant `WITNESS_VOUCHES_FOR_EVERY_VOLUME`. |
+| **One member for each witness** | Chosen. It is the arithmetic of the stand-in for a silent member, without `trust_witness`, since an empty volume is usually a destroyed one. |
+| Watermarks vouch | They are a second old, so they rule out nothing. |
+
+`declare-lost` refused a member that was running. It now asks whether the process has the declared generation or is admitted.
+
+What it costs:
+
+| Where | Cost |
+| --- | --- |
+| Random seeds | 155 of 842 needed a declaration after the faults. They wipe and roll back far more often than a site, and some have no witness. |
+| A power cut that destroys 1% of the volumes, whose members start on empty ones (computed) | With a witness, 0.15% of the groups need a declaration: two of six volumes are gone. Without one, 4.9% do. Before, none did. |
+| The availability model | Nothing: it destroys no volume. |
+| The fake scheduler | Nothing: a round has one fault for each group, so a wipe never meets a recovery. `ColdRestartTest` does both at once, and needs a declaration only without a witness. |
+| A corrupt volume that was set aside | It counts as empty, although it shows that it was the member's own. Keeping that fact was not tried. |
+
+## Observers
+
+The 15 neighbors were seats drawn from the whole cluster. With a third of them in each zone on average, eight or more are in one given zone for 8.8% of the groups (binomial).
+Waiting for their majority would have blocked those groups' recoveries in every zone outage. Observers are therefore three whole groups: placement leaves three of each five outside any zone.
+With up to four groups the set is unchanged. `ObserversTest` checks that the links still connect all replicas, for 2 to 100 groups.
+
+A first draft synced at a majority of the 15. That does not survive a change of the set: after a growth from two groups to four, the ten new observers are a majority that has never heard of the position.
+Copying the records first needs a protocol of its own. Instead, a sync reaches a majority of *each* group, and a recovery includes a majority of one of the oldest. The price is that a lost observer group blocks syncs until its processes start on empty volumes.
+
+The witness is not counted in that majority. With one group it would be the only observer, and one process would block five intact volumes. The 3 s wait for it stays: it claims nothing, but turns most late proofs into refusals.
+Two witnesses can be awaited without a timeout, since either has every write that is on only three members.
+
+## Late evidence
+
+| Option | Result |
+| --- | --- |
+| Compare terms and indexes | Misses the most natural case. Copy the stopped volumes, restart, write, and return to the copies: both logs recover in the same term at the same index. The new log's watermarks also overwrite the old one's. |
+| Recoveries skip a large random number of terms | Needs no new field, but the observers still overwrite the evidence, and terms become unreadable. Not built. |
+| The leader confirms a read, and then demands that its log has the position | Sound, but the witness has been overwritten by then, and a follower's evidence must be relayed. Not built. |
+| **Every position names its last recovery, and every store lists all** | Chosen. The comparison needs no round trip, and the same code checks witnesses, observers, returning volumes and snapshots. |
+
+Wrong guesses:
+
+- The stop was to be a log entry. But the group must also stop without a leader, so each data member saves it with its term and vote.
+- A late witness with a membership of a later term and index does not cause a stop. The members take it for one that supersedes them, and exit. Their next recovery refuses, but forgot that in a restart of all, so the coordinator now saves the witness's position.
+- An observer's position of a later term and index contradicts nothing, since a deposed leader sees the same. The member adopts that term, and the next leader's log then decides.
+
+The full list of recoveries is in a row of its own, at 24 bytes each, because every batch rewrites the applied state. A volume with committed entries that the group lacked used to be refused while the group served on. That is proof of a loss too, so it now stops the group.
+A member no longer deletes its store for space without a leader, since nobody has compared its log then. Listing the recoveries in the image's manifest would allow that again.
+
+## Zone outages
+
+A group with one zone down has no spare voter. One restart then needed a recovery, which waited for the silent members until the absence timeout of 5 minutes had made them `ABSENT`.
+They now become so after 3 s if no spare voter remains. In the availability model, the row "a crash during an outage" fell from 3.7 s a year to 0.0.
+
+The published figure for power cuts with two trusted witnesses was 0.2 s, and is now 2.2 s. By computation, 0.2 s of that is the new wait for one of two witnesses.
+The rest is probably older: with a member and a witness down, two waits of 3 s outlast the model's window of 5 s. That was not checked on the earlier build.
+
+Still open: a group with three data members and its witness stalls while the witness restarts. Demoting the witness takes four data voters. A step that the witness itself acknowledges would avoid that.
