@@ -254,12 +254,17 @@ def lose_member(injector):
 
 
 def wipe_two_in_cold_restart(injector):
+    """No intact witness vouches for the empty volumes, so the group waits for a declaration."""
     cluster = injector.cluster
-    names = injector.list_leader_first() + injector.list_witnesses()
+    members = injector.list_leader_first()
+    names = members + injector.list_witnesses()
     cluster.stop_members(names)
     for name in (names[0], names[-1]):
         cluster.volumes[name] = volumes.create_empty_volume(cluster)
-    injector.start_in_random_order(names)
+    with injector.expect_no_service("recovery_waits", members):
+        injector.start_in_random_order(names)
+        injector.wait_in_refusal(members)
+    injector.declare_volumes_lost([name for name in (names[0], names[-1]) if name in members])
 
 
 def edit_layout(injector):

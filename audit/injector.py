@@ -75,6 +75,18 @@ class Injector:
         ports = [self.cluster.ports[name] for name in names]
         self.history.add_event("no_service", promise=promise, ports=ports, start=start)
 
+    def declare_volumes_lost(self, names):
+        """Declares the volumes of `names` lost, once a recovery of group 0 waits for them."""
+        cluster = self.cluster
+        members = cluster.list_members()
+        for name in members:
+            cluster.wait_for_state(name, "running")
+        wait_until(
+            lambda: any(cluster.has_metric(name, f'awaited="{names[0]}"') for name in members),
+            f"a recovery waits for the volume of {names[0]}",
+        )
+        cluster.run_tool("declare-lost", *names)
+
     def wait_in_refusal(self, names):
         for name in names:
             self.cluster.wait_for_state(name, "running")

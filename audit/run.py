@@ -83,7 +83,8 @@ def restore_backup(injector, backup_directory, base_port, phase):
     command += ["--directory", directory, "--base-port", str(base_port)]
     subprocess.run(command, check=True, capture_output=True)
     with contextlib.closing(Cluster(launcher, directory)) as cluster:
-        cluster.start_members(cluster.list_members())
+        # Group 0 recovers only once a majority of its observers in group 1 runs.
+        cluster.start_members(cluster.list_members() + cluster.list_members(group=1)[:3])
         if phase == "first_restore":
             read_back(cluster, injector.history, "restored")
         write_versions(cluster, injector.history, phase)

@@ -109,6 +109,7 @@ def wipe_two_beside_deleted_store(injector):
             cluster.volumes[wiped_name] = volumes.create_empty_volume(cluster)
         injector.start_in_random_order([*other_names, name])
         injector.wait_in_refusal(other_names)
+        injector.declare_volumes_lost(other_names[:2])
 
         resize_tmpfs(volume, FULL_SIZE_BYTES)
         cluster.wait_until_ready(cluster.list_members())

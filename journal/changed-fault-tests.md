@@ -209,11 +209,11 @@ These follow the changed promises of [outside evidence](outside-evidence.md). No
 
 | Test | What changed |
 | --- | --- |
-| Scenarios `WIPE_TWO_BESIDE_DISCARDED_STORES`, `RECOVER_WITH_OLDER_STORES`, `RECOVER_BESIDE_HUNG_DONOR`, `RECOVER_WITH_VOTER_WITHOUT_HISTORY`, `RECOVER_BESIDE_SIBLING_HISTORY`, `REUSE_REFUSED_SIBLING_VOLUME`, `ROLL_BACK_TO_REPLACED_HISTORY`, `ROLL_BACK_WITNESS_TO_REPLACED_HISTORY`, `LOSE_POWER_BEFORE_FSYNC`, `FLUSH_STORE_AHEAD_OF_LOG`, `RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK`, `RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS`, `LOSE_MEMBER_IN_POWER_CUT`, `LOSE_MEMBER_BESIDE_PLACEHOLDER`, `WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER`; `ColdRestartTest` without a witness; `WitnessTest` with a silent and an empty member | They require the wait for the empty member's volume, declare it lost, and then require the same outcome as before. |
+| Scenarios `WIPE_TWO_BESIDE_DISCARDED_STORES`, `RECOVER_WITH_OLDER_STORES`, `RECOVER_BESIDE_HUNG_DONOR`, `RECOVER_WITH_VOTER_WITHOUT_HISTORY`, `RECOVER_BESIDE_SIBLING_HISTORY`, `REUSE_REFUSED_SIBLING_VOLUME`, `ROLL_BACK_TO_REPLACED_HISTORY`, `ROLL_BACK_WITNESS_TO_REPLACED_HISTORY`, `LOSE_POWER_BEFORE_FSYNC`, `FLUSH_STORE_AHEAD_OF_LOG`, `RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK`, `RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS`, `LOSE_MEMBER_IN_POWER_CUT`, `LOSE_MEMBER_BESIDE_PLACEHOLDER`, `WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER`; `ColdRestartTest` without a witness; `WitnessTest` with a silent and an empty member; the audit's `wipe_two_in_cold_restart` and `wipe_two_beside_deleted_store` | They require the wait for the empty member's volume, declare it lost, and then require the same outcome as before. |
 | `Operator`, `SeededRun`, `HeldDeclarations` | After the faults, the operator stops duplicate processes and declares the volumes lost for which a recovery waits. A declaration outlives the report of an empty volume. |
 | `FaultBound`, `CompoundFaults` | A recovery no longer counts as beyond the bound because of a member on a volume that does not match, unless a witness is damaged too. One fault starts such members. |
 | `RECOVER_BEFORE_OTHER_GROUPS`, `RepeatedForcedRecoveryTest`, `NeighborDiscoveryTest`, `GossipTest` | They required a recovery without the other groups, and now require the wait and its end. Two tests of the deleted 5 s period are gone. |
-| `MisplacedVolumesTest`, `OutsideWatermarkTest` | The first also starts the observers. The second starts the rolled-back group before them, and its expected failure needs no empty volume. |
+| `MisplacedVolumesTest`, the audit's restores, `OutsideWatermarkTest` | The first two also start the observers. The third starts the rolled-back group before them, and its expected failure needs no empty volume. |
 | `DivergedVolumeTest` | It requires the group to stop, instead of the volume to be refused. |
 | Mutants `SUPERSEDED_PROCESS_REPORTS`, `RECOVERY_IGNORES_VERIFYING_DONOR`, `LISTED_GENERATION_PREVENTS_SUPERSESSION`, `LOG_DISCARDED_WITH_STORE`, `RECOVERY_PRECEDES_WITNESS_VETO`, `WITNESS_POSITION_IGNORED`, and two for retired names | A new rule also prevents their wrong answer, so they remove it too. `TIMEOUT_REPLACES_OBSERVERS` replaces `RECOVERY_PRECEDES_OTHER_GROUPS`. A forced history with too low an epoch now fails as `Convergence`. |
 

@@ -55,6 +55,7 @@ Wrong guesses:
 - The stop was to be a log entry. But the group must also stop without a leader, so each data member saves it with its term and vote.
 - A late witness with a membership of a later term and index does not cause a stop. The members take it for one that supersedes them, and exit. Their next recovery refuses, but forgot that in a restart of all, so the coordinator now saves the witness's position.
 - An observer's position of a later term and index contradicts nothing, since a deposed leader sees the same. The member adopts that term, and the next leader's log then decides.
+- A lineage first kept only the term of its last recovery, as the earlier list did, and so knew nothing before its first one. `LogPrefixTest`, which compares random forked logs, found forks that this missed. It now keeps the term up to which recoveries are unlisted.
 
 The full list of recoveries is in a row of its own, at 24 bytes each, because every batch rewrites the applied state. A volume with committed entries that the group lacked used to be refused while the group served on. That is proof of a loss too, so it now stops the group.
 A member no longer deletes its store for space without a leader, since nobody has compared its log then. Listing the recoveries in the image's manifest would allow that again.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.codec.Encoder;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -11,9 +12,11 @@ import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.platform.disk.LocalDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +56,30 @@ class WatermarkFileTest {
 
         assertThat(file.read()).as("byte %d damaged", index).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void readsTheFileOfTheEarlierRelease(@TempDir Path volume) throws IOException {
+    var entry =
+        new GroupWatermark(
+            new GroupId(1),
+            new Watermark(
+                GossipCluster.HISTORY_ID, 0, new LogPosition(new Term(3), new LogIndex(700))));
+    byte[] entryBytes = Encoder.encode(entry, GossipCodec::writeWatermarkWithoutLineage);
+    CRC32C checksum = new CRC32C();
+    checksum.update(entryBytes);
+    Files.write(
+        volume.resolve(WatermarkFile.FILE_NAME),
+        ByteBuffer.allocate(9 + entryBytes.length)
+            .put((byte) 1)
+            .putInt(1)
+            .put(entryBytes)
+            .putInt((int) checksum.getValue())
+            .array());
+
+    try (LocalDisk earlierDisk = LocalDisk.lock(volume)) {
+      assertThat(new WatermarkFile(earlierDisk, 2).read()).containsExactly(entry);
     }
   }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.RecoveryMark;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
@@ -78,6 +80,26 @@ class WatermarkSyncTest {
     assertThat(syncWatermark(createWatermark(2, 1)).hasQuorum()).isFalse();
     assertThat(syncWatermark(createWatermark(3, 0)).hasQuorum()).isFalse();
     assertThat(syncWatermark(createWatermark(4, 2)).hasQuorum()).isTrue();
+  }
+
+  @Test
+  void aMemberLearnsOfAWatermarkThatItsOwnLaterOneDoesNotReplace() {
+    RecoveryMark recovery = new RecoveryMark(new LogPosition(new Term(4), new LogIndex(100)), 7);
+    Watermark recovered =
+        new Watermark(
+            WATERMARK.historyId(), 1, recovery.position(), Lineage.EMPTY.append(recovery));
+    replicas.getFirst().status = new OwnStatus(recovered, new Term(4), List.of());
+    network.advanceTime(Duration.ofSeconds(20));
+
+    replicas
+        .getLast()
+        .agent
+        .getWatermarkStore()
+        .addStored(List.of(new GroupWatermark(GROUP, WATERMARK)));
+    network.advanceTime(Duration.ofSeconds(5));
+
+    assertThat(replicas.getFirst().agent.listKnownWatermarks())
+        .containsExactlyInAnyOrder(recovered, WATERMARK);
   }
 
   private WatermarkFile attachFile(int replicaIndex, Executor blockingExecutor) throws IOException {

@@ -1,6 +1,5 @@
 package io.rejoindb.acceptance.faults;
 
-import io.rejoindb.consensus.status.RecoveryObstacle;
 import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
@@ -18,6 +17,7 @@ import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.Volumes;
 import java.nio.file.Path;
@@ -82,9 +82,11 @@ class WitnessTest {
       declareLostOnceAwaited(cluster, members.getFirst());
     } else if (damage == Damage.EMPTY) {
       // One witness stands in for only one of the two members.
-      cluster.waitUntil(GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
+      cluster.waitUntil(
+          GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
       assertGroupRefuses(cluster, members.subList(1, 5));
-      Cli.assertSucceeds("declare-lost", "--config=" + cluster.getConfig().getFile(), members.get(1).value());
+      Cli.assertSucceeds(
+          "declare-lost", "--config=" + cluster.getConfig().getFile(), members.get(1).value());
     }
     Instant startTime = Instant.now();
 

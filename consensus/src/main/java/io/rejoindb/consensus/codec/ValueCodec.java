@@ -113,7 +113,7 @@ public final class ValueCodec {
   }
 
   public static void writeLineage(Encoder out, Lineage lineage) {
-    writeTerm(out, lineage.maxRecoveryTerm());
+    writeTerm(out, lineage.maxUnlistedTerm());
     out.writeList(lineage.recoveries(), ValueCodec::writeRecovery);
   }
 

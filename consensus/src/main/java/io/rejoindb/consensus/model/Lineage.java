@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The recoveries in a log up to some position. Committed logs of one history diverge only at a
  * recovery that one of them lacks, and only beyond the fault bound.
  *
- * @param maxRecoveryTerm no entry of a later term was written by a recovery
- * @param recoveries the last recoveries, oldest first and without a gap. Earlier ones are unknown.
+ * @param maxUnlistedTerm every recovery of a later term is in {@code recoveries}
+ * @param recoveries the last recoveries, oldest first
  */
-public record Lineage(Term maxRecoveryTerm, List<RecoveryMark> recoveries) {
+public record Lineage(Term maxUnlistedTerm, List<RecoveryMark> recoveries) {
   public static final Lineage EMPTY = createUnknown(LogPosition.ZERO);
 
   private static final Comparator<RecoveryMark> INDEX_ORDER =
@@ -28,38 +28,41 @@ public record Lineage(Term maxRecoveryTerm, List<RecoveryMark> recoveries) {
     return new Lineage(last.term(), List.of());
   }
 
+  /** Returns the lineage that ends with {@code recoveries}, of which there is at least one. */
+  public static Lineage createWithLast(List<RecoveryMark> recoveries) {
+    return new Lineage(new Term(recoveries.getFirst().position().term().value() - 1), recoveries);
+  }
+
   public Lineage append(RecoveryMark recovery) {
     return new Lineage(
-        recovery.position().term(),
-        Stream.concat(recoveries.stream(), Stream.of(recovery)).toList());
+        maxUnlistedTerm, Stream.concat(recoveries.stream(), Stream.of(recovery)).toList());
   }
 
   /** Returns this lineage with at most its last {@code count} recoveries. */
   public Lineage keepLast(int count) {
-    int size = recoveries.size();
-    return size <= count
+    int droppedCount = recoveries.size() - count;
+    return droppedCount <= 0
         ? this
-        : new Lineage(maxRecoveryTerm, recoveries.subList(size - count, size));
+        : new Lineage(
+            recoveries.get(droppedCount - 1).position().term(),
+            recoveries.subList(droppedCount, recoveries.size()));
   }
 
   public @Nullable RecoveryMark findLastRecovery() {
     return recoveries.isEmpty() ? null : recoveries.getLast();
   }
 
+  /** Returns a term after which no entry was written by a recovery. */
+  public Term getMaxRecoveryTerm() {
+    return recoveries.isEmpty() ? maxUnlistedTerm : recoveries.getLast().position().term();
+  }
+
   /**
    * Returns whether a log that reaches the index of {@code recovery} is known not to contain it.
    */
   boolean excludes(RecoveryMark recovery) {
-    LogPosition position = recovery.position();
-    if (position.term().isAfter(maxRecoveryTerm)) {
-      return true;
-    }
-    if (recoveries.isEmpty()) {
+    if (!recovery.position().term().isAfter(maxUnlistedTerm)) {
       return false;
-    }
-    LogPosition first = recoveries.getFirst().position();
-    if (first.index().isAfter(position.index())) {
-      return !first.term().isAfter(position.term());
     }
     int found = Collections.binarySearch(recoveries, recovery, INDEX_ORDER);
     return found < 0 || !recoveries.get(found).equals(recovery);

@@ -214,7 +214,7 @@ public final class ImageFetcher {
 
   private boolean mayHaveLaterRecovery(StagedImage image) {
     Term committedTerm = log.getCommitPosition().term();
-    return image.log().lineage().maxRecoveryTerm().isAfter(committedTerm)
+    return image.log().lineage().getMaxRecoveryTerm().isAfter(committedTerm)
         || image.log().termStarts().stream().anyMatch(start -> start.term().isAfter(committedTerm));
   }
 

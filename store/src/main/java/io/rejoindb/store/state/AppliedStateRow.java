@@ -81,7 +81,7 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
           out.writeByte(format.number());
           AppliedState.write(out, value);
           if (storesRecoveryTerm(format)) {
-            ValueCodec.writeTerm(out, value.lineage().maxRecoveryTerm());
+            ValueCodec.writeTerm(out, value.lineage().getMaxRecoveryTerm());
           }
           List<RecoveryMark> recoveries = value.lineage().keepLast(MAX_RECOVERY_COUNT).recoveries();
           if (!recoveries.isEmpty()) {
@@ -106,7 +106,7 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
     if (lineageRow != null) {
       Lineage lineage = Decoder.decode(ByteBuffer.wrap(lineageRow), ValueCodec::readLineage);
       // A restore may have given the store another state.
-      if (lineage.keepLast(MAX_RECOVERY_COUNT).equals(state.lineage())) {
+      if (Objects.equals(lineage.findLastRecovery(), state.lineage().findLastRecovery())) {
         state = state.withLineage(lineage);
       }
     }
@@ -127,9 +127,9 @@ public record AppliedStateRow(GroupFormat format, AppliedState state) {
           }
           Term maxRecoveryTerm = ValueCodec.readTerm(in);
           return state.withLineage(
-              new Lineage(
-                  maxRecoveryTerm,
-                  bytes.hasRemaining() ? in.readList(ValueCodec::readRecovery) : List.of()));
+              bytes.hasRemaining()
+                  ? Lineage.createWithLast(in.readList(ValueCodec::readRecovery))
+                  : new Lineage(maxRecoveryTerm, List.of()));
         });
   }
 

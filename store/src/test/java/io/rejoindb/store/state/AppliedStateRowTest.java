@@ -42,7 +42,7 @@ class AppliedStateRowTest extends RocksStoreFixture {
     }
 
     assertThat(row).isEqualTo(expectedRow);
-    assertThat(row.state().lineage().maxRecoveryTerm()).isEqualTo(new Term(2));
+    assertThat(row.state().lineage().getMaxRecoveryTerm()).isEqualTo(new Term(2));
   }
 
   @Test
