@@ -300,13 +300,14 @@ public final class ArchivedCluster implements AutoCloseable {
           new KeyspaceWriter(
               new RowOverlay(store.getLatestRows()), versionHistory, TokenPolicy.DEFAULT);
       // The logged clock goes back only once the writer knows that no key has expired.
-      var _ = keyspace.findExpiredKeys(START_TIME.plus(Duration.ofDays(1)).toEpochMilli());
+      var _ =
+          keyspace.getEntries().findExpiredKeys(START_TIME.plus(Duration.ofDays(1)).toEpochMilli());
       long reachedMillis = toInstant(seconds).toEpochMilli();
       AgreedTime time = new AgreedTime(reachedMillis, reachedMillis + disagreement.toMillis());
-      assertThat(keyspace.beginEntry(time, 0)).isTrue();
-      keyspace.setWriterId(writerId);
+      assertThat(keyspace.getEntries().beginEntry(time, 0)).isTrue();
+      keyspace.getEntries().setWriterId(writerId);
       change.accept(keyspace);
-      commitPayload(keyspace.sealEntry());
+      commitPayload(keyspace.getEntries().sealEntry());
     }
 
     private void commitPayload(byte[] payload) throws IOException {

@@ -47,10 +47,10 @@ class FormatMigrationTest {
     LogicalState replayed = LogicalState.readFrom(group.openSnapshot());
     group.log.clear();
 
-    for (int stepCount = 0; group.keyspace.isMigrating(); stepCount++) {
+    for (int stepCount = 0; group.keyspace.getGroupState().isMigrating(); stepCount++) {
       assertThat(stepCount).isLessThan(100);
       assertThat(SlotRows.canTransferSlots(group.openSnapshot())).isFalse();
-      group.keyspace.advanceMigration();
+      group.keyspace.getGroupState().advanceMigration();
       group.startSession();
       List<String> commands = generator.drawTransaction();
       group.executeRequest(commands);
@@ -172,12 +172,12 @@ class FormatMigrationTest {
 
   private byte[] commitStep() {
     group.keyspace.beginRequest(null);
-    group.keyspace.advanceMigration();
+    group.keyspace.getGroupState().advanceMigration();
     return group.commitEntry();
   }
 
   private void commitSteps() {
-    for (int count = 0; count < 20 && group.keyspace.isMigrating(); count++) {
+    for (int count = 0; count < 20 && group.keyspace.getGroupState().isMigrating(); count++) {
       commitStep();
     }
   }

@@ -63,14 +63,14 @@ final class MemoryGroup {
     overlay = new RowOverlay(store.tryOpenResidentRows());
     History history = History.createInitial(new HistoryId(new UUID(0, 0)));
     keyspace = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT);
-    keyspace.raiseEarlierFormat(SETTINGS);
+    keyspace.getGroupState().raiseEarlierFormat(SETTINGS);
     keyspace.getChunks().endStaging();
-    keyspace.beginEntry(AgreedTime.ofMillis(timeMillis), 0);
+    keyspace.getEntries().beginEntry(AgreedTime.ofMillis(timeMillis), 0);
   }
 
   /** Commits the open entry, opens the next, and returns the payload. */
   byte[] commitEntry() {
-    applyPayload(keyspace.sealEntry());
+    applyPayload(keyspace.getEntries().sealEntry());
     overlay.releaseOldestEntry();
     return log.getLast().payload();
   }
@@ -87,7 +87,7 @@ final class MemoryGroup {
   void advanceTime(long elapsedMillis) {
     commitEntry();
     timeMillis += elapsedMillis;
-    keyspace.beginEntry(AgreedTime.ofMillis(timeMillis), elapsedMillis);
+    keyspace.getEntries().beginEntry(AgreedTime.ofMillis(timeMillis), elapsedMillis);
   }
 
   /** Replaces the log by one entry of format 2 with the same records, and starts a session. */
@@ -144,7 +144,7 @@ final class MemoryGroup {
 
   /** Deletes each expired key in a request of its own, and returns their number. */
   int deleteExpiredKeys() {
-    List<byte[]> keys = keyspace.findExpiredKeys(timeMillis);
+    List<byte[]> keys = keyspace.getEntries().findExpiredKeys(timeMillis);
     for (byte[] key : keys) {
       keyspace.beginRequest(null);
       keyspace.deleteIfExpired(key);

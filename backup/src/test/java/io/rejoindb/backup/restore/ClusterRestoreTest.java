@@ -176,7 +176,7 @@ class ClusterRestoreTest {
           new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
       StringWrites.putString(
           keyspace, new byte[] {'k'}, null, new byte[] {'v'}, StoredRecord.NO_EXPIRY);
-      store.apply(List.of(new DataEntry(POSITION, keyspace.sealEntry())));
+      store.apply(List.of(new DataEntry(POSITION, keyspace.getEntries().sealEntry())));
       store.checkpoint(directory);
     }
   }

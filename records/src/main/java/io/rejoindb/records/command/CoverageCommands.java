@@ -64,7 +64,7 @@ final class CoverageCommands {
           if (!Arrays.equals(ownedSlots.getBytes(US_ASCII), arguments.getBytes(2))) {
             throw new CommandException("SLOTSCHANGED this group now owns slots " + ownedSlots);
           }
-          keyspace.deleteAllRecords();
+          keyspace.getRecords().deleteAllRecords();
           return Reply.OK;
         });
   }

@@ -41,7 +41,7 @@ final class ExpiryCommands {
         return Replies.ofBoolean(false);
       }
       // Any positive time that is as far in the past deletes the key; 0 would mean no expiry.
-      keyspace.setExpiryTime(record, Math.max(1, newTime));
+      keyspace.getRecords().setExpiryTime(record, Math.max(1, newTime));
       return Replies.ofBoolean(true);
     };
   }
@@ -78,7 +78,7 @@ final class ExpiryCommands {
     if (record == null || record.getExpiryTime() == StoredRecord.NO_EXPIRY) {
       return Replies.ofBoolean(false);
     }
-    keyspace.setExpiryTime(record, StoredRecord.NO_EXPIRY);
+    keyspace.getRecords().setExpiryTime(record, StoredRecord.NO_EXPIRY);
     return Replies.ofBoolean(true);
   }
 

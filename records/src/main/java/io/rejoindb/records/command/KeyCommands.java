@@ -73,7 +73,10 @@ final class KeyCommands {
   private static Reply executeDel(KeyspaceWriter keyspace, Arguments arguments) {
     int count = 0;
     for (int index = 1; index < arguments.getCount(); index++) {
-      count += keyspace.deleteRecord(keyspace.findRecord(arguments.getBytes(index))) ? 1 : 0;
+      count +=
+          keyspace.getRecords().deleteRecord(keyspace.findRecord(arguments.getBytes(index)))
+              ? 1
+              : 0;
     }
     return Reply.integer(count);
   }
@@ -82,8 +85,8 @@ final class KeyCommands {
     StoredRecord source = requireSource(keyspace, arguments);
     byte[] targetKey = arguments.getBytes(2);
     if (!Arrays.equals(arguments.getKey(), targetKey)) {
-      keyspace.deleteRecord(keyspace.findRecord(targetKey));
-      keyspace.renameRecord(source, targetKey);
+      keyspace.getRecords().deleteRecord(keyspace.findRecord(targetKey));
+      keyspace.getRecords().renameRecord(source, targetKey);
     }
     return Reply.OK;
   }
@@ -92,7 +95,7 @@ final class KeyCommands {
     StoredRecord source = requireSource(keyspace, arguments);
     boolean isFree = keyspace.findRecord(arguments.getBytes(2)) == null;
     if (isFree) {
-      keyspace.renameRecord(source, arguments.getBytes(2));
+      keyspace.getRecords().renameRecord(source, arguments.getBytes(2));
     }
     return Replies.ofBoolean(isFree);
   }
@@ -127,7 +130,7 @@ final class KeyCommands {
     if (source == null || (target != null && !canReplace)) {
       return Replies.ofBoolean(false);
     }
-    keyspace.deleteRecord(target);
+    keyspace.getRecords().deleteRecord(target);
     ValueTypes.getType(source).copyRecord(keyspace, source, targetKey);
     return Replies.ofBoolean(true);
   }
@@ -138,7 +141,7 @@ final class KeyCommands {
             && !Set.of("SYNC", "ASYNC").contains(arguments.getKeyword(1)))) {
       throw Arguments.createSyntaxError();
     }
-    keyspace.deleteAllRecords();
+    keyspace.getRecords().deleteAllRecords();
     return Reply.OK;
   }
 }

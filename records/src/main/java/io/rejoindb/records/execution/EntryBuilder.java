@@ -70,11 +70,13 @@ final class EntryBuilder {
     state.rows().setStoredRows(storedRows);
     try {
       if (groupState != null) {
-        keyspace.updateGroupState(groupState);
+        keyspace.getGroupState().updateGroupState(groupState);
       }
       LongWrite dueWrite = turns.takeDueWrite(time);
       boolean canRunCommands =
-          keyspace.beginEntry(dueWrite == null ? time : dueWrite.limitTime(time), elapsedMillis);
+          keyspace
+              .getEntries()
+              .beginEntry(dueWrite == null ? time : dueWrite.limitTime(time), elapsedMillis);
       listener.onEntryStarted(keyspace.getLoggedClockMillis(), keyspace::getOwnership);
       if (!isShadow) {
         sweeper.startSweepIfDue(time, nowNanos);

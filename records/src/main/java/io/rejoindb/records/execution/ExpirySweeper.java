@@ -35,7 +35,7 @@ final class ExpirySweeper {
 
   /** Returns the time until {@link #startSweepIfDue} has something to do, unless it is sweeping. */
   long getDelayMillis(AgreedTime time) {
-    long delayMillis = keyspace.getMillisUntilNextExpiry(time) + DELAY_MILLIS;
+    long delayMillis = keyspace.getEntries().getMillisUntilNextExpiry(time) + DELAY_MILLIS;
     // A confirmation counts keys. Only a logged clock that is ahead must be swept before it.
     return keyspace.getOwnership().needsConfirmation()
             && keyspace.getLoggedClockMillis() <= time.currentMillis()
@@ -57,7 +57,7 @@ final class ExpirySweeper {
   }
 
   private void addLookups(long clockMillis, long nowNanos) {
-    List<byte[]> keys = keyspace.findExpiredKeys(clockMillis);
+    List<byte[]> keys = keyspace.getEntries().findExpiredKeys(clockMillis);
 
     if (!keys.isEmpty()) {
       queue.addBatch(keys.stream().map(InternalRequests::createLookup).toList(), nowNanos);

@@ -22,7 +22,7 @@ final class FormatMigrator {
   }
 
   boolean isMigrating() {
-    return keyspace.isMigrating();
+    return keyspace.getGroupState().isMigrating();
   }
 
   void startStepIfDue(long nowNanos) {
@@ -32,7 +32,9 @@ final class FormatMigrator {
         && queue.unappliedWorkBytes == 0) {
       nextStepNanos = nowNanos + STEP_INTERVAL_NANOS;
       scheduler.addRequests(
-          queue, List.of(InternalRequests.createLoopTask(keyspace::advanceMigration)), nowNanos);
+          queue,
+          List.of(InternalRequests.createLoopTask(keyspace.getGroupState()::advanceMigration)),
+          nowNanos);
     }
   }
 }

@@ -116,7 +116,7 @@ final class ProposalWindow {
     }
     lastProposedVersion = lastVersion;
     long startBytes = overlay.getSealedBytes();
-    byte[] payload = keyspace.sealEntry();
+    byte[] payload = keyspace.getEntries().sealEntry();
     throttle.recordEntry(payload.length);
     proposal.sizeBytes = overlay.getSealedBytes() - startBytes;
     unappliedBytes += proposal.sizeBytes;
@@ -172,7 +172,7 @@ final class ProposalWindow {
   private final class Callback implements ProposalCallback {
     private final Proposal proposal;
     private final long lastVersion;
-    private final Timeline timeline = keyspace.getTimeline();
+    private final Timeline timeline = keyspace.getEntries().getTimeline();
     private final SlotOwnership ownership = keyspace.getOwnership();
 
     Callback(Proposal proposal, long lastVersion) {

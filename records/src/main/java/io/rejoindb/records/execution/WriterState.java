@@ -17,11 +17,11 @@ record WriterState(
     rows.setStoredRows(snapshot);
     KeyspaceWriter keyspace =
         new KeyspaceWriter(overlay, context.session().history(), context.options().tokenPolicy());
-    keyspace.raiseEarlierFormat(context.options().configuredSettings());
-    keyspace.enterTerm(context.session().term());
+    keyspace.getGroupState().raiseEarlierFormat(context.options().configuredSettings());
+    keyspace.getEntries().enterTerm(context.session().term());
     // Sessions on both sides of a rollback would have to start at the same nanosecond of uptime.
-    keyspace.setWriterId(context.writerLoop().getNanos());
-    context.committed().setInitialTimeline(keyspace.getTimeline());
+    keyspace.getEntries().setWriterId(context.writerLoop().getNanos());
+    context.committed().setInitialTimeline(keyspace.getEntries().getTimeline());
     keyspace.getChunks().endStaging();
     rows.setStoredRows(null);
     return new WriterState(keyspace, overlay, meter, rows);

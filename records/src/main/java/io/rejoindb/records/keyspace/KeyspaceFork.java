@@ -38,6 +38,7 @@ public final class KeyspaceFork {
   private final OwnershipCache ownershipCache;
   private final CreationLog.@Nullable Copy creationCounts;
   private final List<ChunkWriter.StagedValue> stagedValues;
+  private final List<RecordListener> listeners;
   private @Nullable ForkWriter writer;
   private long baseKeyCount;
   private long missedKeyCount;
@@ -59,6 +60,7 @@ public final class KeyspaceFork {
     clockMillis = parent.getMetadata().clockMillis;
     time = parent.getTime();
     ownershipCache = parent.ownershipCache;
+    listeners = parent.getRecords().listeners;
     tokenPolicy = parent.getTokens().getPolicy();
     retainedGenerations = parent.getTokens().getRetainedGenerations();
   }
@@ -120,6 +122,7 @@ public final class KeyspaceFork {
     boolean isExact = opened.isDryRun() || time.isExact();
     opened.time = new ReadTime(() -> forkTime, _ -> isExact);
     opened.getTokens().withholdResults();
+    opened.getRecords().listeners = listeners;
     opened.getChunks().adoptStagedValues(stagedValues);
     if (creationCounts != null) {
       opened.getCreationLog().adoptCopy(creationCounts);
@@ -167,7 +170,8 @@ public final class KeyspaceFork {
     parent.getChunks().mergeStagingState(result.getChunks());
     parent.getCreationLog().addCreations(result.getCreationLog());
     missedKeyCount = metadata.keyCount - baseKeyCount;
-    metadata.keyCount = result.getKeyCount() + (result.hasFlushed ? 0 : missedKeyCount);
+    metadata.keyCount =
+        result.getKeyCount() + (result.getRecords().hasFlushed ? 0 : missedKeyCount);
     return true;
   }
 }

@@ -4,7 +4,6 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.SlotTag;
-import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.store.ConcatenatedCursor;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
@@ -12,7 +11,6 @@ import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
-import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.state.GroupState;
 import io.rejoindb.store.state.LegacyDisputeRows;
 import java.nio.ByteBuffer;
@@ -185,10 +183,8 @@ public final class SlotRows {
   private static int transferRow(
       KeyspaceWriter keyspace, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] row) {
     if (isRecord(key)) {
-      keyspace.expiryIndex.updateRow(key, getExpiryTime(key, oldRow), getExpiryTime(key, row));
-      keyspace.overlay.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.TRANSFERRED, 0));
-    }
-    if (row == null) {
+      keyspace.getRecords().transferRecord(key, oldRow, row);
+    } else if (row == null) {
       keyspace.overlay.deleteRow(key);
     } else {
       keyspace.overlay.putRow(key, row);
@@ -198,9 +194,5 @@ public final class SlotRows {
 
   private static boolean isRecord(RowKey key) {
     return key.bytes()[0] == RowFamily.RECORD.getPrefix();
-  }
-
-  private static long getExpiryTime(RowKey key, byte @Nullable [] row) {
-    return row == null ? StoredRecord.NO_EXPIRY : new StoredRecord(key, row).getExpiryTime();
   }
 }

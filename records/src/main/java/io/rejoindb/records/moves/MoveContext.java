@@ -138,6 +138,8 @@ final class MoveContext {
       return "group %s has format %s, and needs format %s; run finalize-upgrade"
           .formatted(group, keyspace.getFormat(), GroupFormat.V6);
     }
-    return keyspace.isMigrating() ? "group %s is still migrating its rows".formatted(group) : null;
+    return keyspace.getGroupState().isMigrating()
+        ? "group %s is still migrating its rows".formatted(group)
+        : null;
   }
 }

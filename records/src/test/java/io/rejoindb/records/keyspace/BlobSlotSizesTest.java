@@ -70,7 +70,7 @@ class BlobSlotSizesTest extends RocksStoreFixture {
             new RowOverlay(store.getLatestRows()),
             History.createInitial(new HistoryId(new UUID(0, 0))),
             TokenPolicy.DEFAULT);
-    keyspace.beginEntry(AgreedTime.ofMillis(0), 0);
+    keyspace.getEntries().beginEntry(AgreedTime.ofMillis(0), 0);
     for (int index = 0; index < keyCount; index++) {
       byte[] key = "{%s}%d".formatted(tag, index).getBytes(UTF_8);
       byte[] value = new byte[valueBytes];
@@ -78,6 +78,6 @@ class BlobSlotSizesTest extends RocksStoreFixture {
       keyspace.beginRequest(null);
       StringWrites.putString(keyspace, key, null, value, StoredRecord.NO_EXPIRY);
     }
-    applyPayload(keyspace.sealEntry());
+    applyPayload(keyspace.getEntries().sealEntry());
   }
 }

@@ -40,9 +40,9 @@ class TokenTableTest {
     tokens.advanceTime(TokenPolicy.DEFAULT.window().toMillis());
 
     addResult(3);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
     addResult(2);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
 
     assertThat(tokens.findResults(createToken(1))).isEmpty();
     assertThat(tokens.findResults(createToken(2))).hasSize(1);
@@ -53,13 +53,13 @@ class TokenTableTest {
   void keepsATokenWhenTheLeadersClocksJumpAndTheReachedTimeCatchesUp() {
     long nowMillis = 1_800_000_000_000L;
     long dayMillis = Duration.ofDays(1).toMillis();
-    keyspace.beginEntry(AgreedTime.ofMillis(nowMillis), 0);
+    keyspace.getEntries().beginEntry(AgreedTime.ofMillis(nowMillis), 0);
     addResult(1);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
 
     for (int count = 0; count < 3; count++) {
-      keyspace.beginEntry(new AgreedTime(nowMillis - dayMillis, nowMillis), 0);
-      keyspace.beginEntry(AgreedTime.ofMillis(nowMillis), dayMillis);
+      keyspace.getEntries().beginEntry(new AgreedTime(nowMillis - dayMillis, nowMillis), 0);
+      keyspace.getEntries().beginEntry(AgreedTime.ofMillis(nowMillis), dayMillis);
     }
 
     assertThat(tokens.findResults(createToken(1))).hasSize(1);
@@ -68,7 +68,7 @@ class TokenTableTest {
   @Test
   void prefersAResultWithASlotToAnImportedResultWithoutOne() {
     addResult(1);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
 
     importResult(1, TokenResult.of(SlotTag.ABSENT, RESULT.fingerprint(), Reply.NULL));
 
@@ -80,7 +80,7 @@ class TokenTableTest {
   @Test
   void importsAResultWhoseReplyEqualsThatOfAResultWithoutASlot() {
     addResult(1);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
 
     importResult(1, TokenResult.of(SlotTag.ABSENT, RESULT.fingerprint(), Reply.NULL));
     importResult(1, TokenResult.of(RESULT.slot(), RESULT.fingerprint(), Reply.NULL));
@@ -91,14 +91,14 @@ class TokenTableTest {
   @Test
   void keepsAGenerationThatThePreviousReleaseRetainedForOneMoreWindow() {
     addResult(1);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
     keyspace.getMetadata().tokenGeneration = 5;
     keyspace.overlay.putRow(RetainedGenerations.KEY, new byte[3 * Long.BYTES]);
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
 
     KeyspaceWriter next = startServerSession();
     assertThat(next.getTokens().findResults(createToken(1))).hasSize(1);
-    next.beginEntry(AgreedTime.ofMillis(1), 0);
+    next.getEntries().beginEntry(AgreedTime.ofMillis(1), 0);
     KeyspaceWriter fork = next.getForks().openFork(new BitSet(), 1, false).openWriter(next.overlay);
     assertThat(fork.getTokens().findResults(createToken(1))).hasSize(1);
 
@@ -112,7 +112,7 @@ class TokenTableTest {
     KeyspaceWriter writer = startServerSession();
     writer.getTokens().applySettings(createSettings(Duration.ofSeconds(10)));
     writer.getTokens().addResult(createToken(1), RESULT);
-    writer.sealEntry();
+    writer.getEntries().sealEntry();
 
     for (int second = 0; second < 600; second++) {
       writer.getTokens().advanceTime(1000);
@@ -138,7 +138,7 @@ class TokenTableTest {
   private void importResult(long number, TokenResult result) {
     keyspace.beginRequest(null);
     tokens.importResult(new TokenTable.StoredToken(createToken(number), result));
-    keyspace.sealEntry();
+    keyspace.getEntries().sealEntry();
   }
 
   private void addResult(long number) {

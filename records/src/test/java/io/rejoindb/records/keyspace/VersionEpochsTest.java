@@ -75,9 +75,9 @@ class VersionEpochsTest {
         new KeyspaceWriter(new RowOverlay(store.getLatestRows()), initial, TokenPolicy.DEFAULT);
     long version = 0;
     for (long term : terms) {
-      keyspace.enterTerm(new Term(term));
-      version = keyspace.allocateValueId();
-      keyspace.sealEntry();
+      keyspace.getEntries().enterTerm(new Term(term));
+      version = keyspace.getRecords().allocateValueId();
+      keyspace.getEntries().sealEntry();
     }
     return version;
   }
@@ -88,8 +88,8 @@ class VersionEpochsTest {
     long version = 0;
     for (History history : histories) {
       KeyspaceWriter keyspace = new KeyspaceWriter(overlay, history, TokenPolicy.DEFAULT);
-      version = keyspace.allocateValueId();
-      keyspace.sealEntry();
+      version = keyspace.getRecords().allocateValueId();
+      keyspace.getEntries().sealEntry();
     }
     return version;
   }

@@ -64,7 +64,7 @@ enum RequestMutation {
   ROLLBACK_KEEPS_TOKEN(
       "RepliesAreLinearizable", "TokenTable", "undoLog.accept(stream.pendingRun::removeLast);", ""),
   TOKENS_STAY_ON_THEIR_LEADER(
-      "RepliesAreLinearizable", "KeyspaceWriter", "tokens.writePendingRows();", ""),
+      "RepliesAreLinearizable", "EntrySequence", "tokens.writePendingRows();", ""),
   TOKENS_END_WITH_THEIR_GENERATION(
       "RepliesAreLinearizable", "RetainedGenerations", "current == 0", "true"),
   READ_OVERTAKES_WRITE(
@@ -97,7 +97,7 @@ enum RequestMutation {
       "RepliesAreLinearizable", "KeyspaceReader", "time.hasReached(expiryTime)", "false"),
   ENTRY_LOGS_THE_LATEST_TIME(
       "KeysNeverExpireEarly",
-      "KeyspaceWriter",
+      "EntrySequence",
       "Math.max(metadata.clockMillis, entryTime.reachedMillis())",
       "entryTime.currentMillis()"),
   SWEEPER_MISSES_NEW_KEYS("ExpiredKeysAreDeleted", "ExpiryIndex", "includeKey(indexKey);", ""),

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.stream.Stream;
@@ -53,7 +54,10 @@ public final class RowOverlay implements RowReader {
 
   @Override
   public byte @Nullable [] getValue(RowKey key) {
-    PendingRow row = index.findRow(key);
+    return readValue(key, index.findRow(key));
+  }
+
+  private byte @Nullable [] readValue(RowKey key, @Nullable PendingRow row) {
     long deletionOrdinal = findFamilyDeletion(key);
     if (row != null && row.ordinal > deletionOrdinal) {
       countWork(row.getSizeBytes());
@@ -64,12 +68,13 @@ public final class RowOverlay implements RowReader {
 
   @Override
   public RowCursor openCursor(RowRange range, ScanOrder order) {
+    return mergeRows(streamRows(range, order), range, order);
+  }
+
+  private RowCursor mergeRows(Stream<PendingRow> rows, RowRange range, ScanOrder order) {
     long deletionOrdinal = findFamilyDeletion(range.start());
     Iterator<RowChange> changes =
-        streamRows(range, order)
-            .filter(row -> visitRow(row, deletionOrdinal))
-            .map(row -> row.change)
-            .iterator();
+        rows.filter(row -> visitRow(row, deletionOrdinal)).map(row -> row.change).iterator();
     return new MergingCursor(
         changes, deletionOrdinal < 0 ? store.openCursor(range, order) : null, order);
   }
@@ -77,6 +82,43 @@ public final class RowOverlay implements RowReader {
   @Override
   public void countWork(long byteCount) {
     store.countWork(byteCount);
+  }
+
+  /**
+   * Returns the rows as they were at {@code savepoint}, which must be in use, and must follow any
+   * deletion of a family.
+   */
+  public RowReader openEarlierState(long savepoint) {
+    return new RowReader() {
+      @Override
+      public byte @Nullable [] getValue(RowKey key) {
+        return readValue(key, findChangeBefore(index.findRow(key), savepoint));
+      }
+
+      @Override
+      public RowCursor openCursor(RowRange range, ScanOrder order) {
+        return mergeRows(
+            streamRows(range, order)
+                .map(row -> findChangeBefore(row, savepoint))
+                .filter(Objects::nonNull),
+            range,
+            order);
+      }
+
+      @Override
+      public void countWork(long byteCount) {
+        store.countWork(byteCount);
+      }
+    };
+  }
+
+  private static @Nullable PendingRow findChangeBefore(
+      @Nullable PendingRow latest, long savepoint) {
+    PendingRow row = latest;
+    while (row != null && row.ordinal >= savepoint) {
+      row = row.replaced;
+    }
+    return row;
   }
 
   /** Adds the changes of the open entry of {@code other}. */

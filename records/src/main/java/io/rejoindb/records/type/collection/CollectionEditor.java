@@ -116,7 +116,7 @@ public final class CollectionEditor extends CollectionReader {
   public void clear() {
     isModified |= record != null;
     if (keys != null) {
-      writer.deleteElementRows(createHeader(keys), keys);
+      writer.getRecords().deleteElementRows(createHeader(keys), keys);
     }
     packedElements.clear();
     packedBytes = 0;
@@ -137,14 +137,15 @@ public final class CollectionEditor extends CollectionReader {
     long expiryTime = record == null ? StoredRecord.NO_EXPIRY : record.getExpiryTime();
     if (isEmpty()) {
       if (record != null) {
-        writer.deleteRecordRow(record);
+        writer.getRecords().deleteRecordRow(record);
       }
     } else if (keys == null) {
       byte[] body = PackedElements.encodeElements(packedElements, packedBytes);
-      writer.putRecordRow(rowKey, record, type.packedEncoding, expiryTime, body);
+      writer.getRecords().putRecordRow(rowKey, record, type.packedEncoding, expiryTime, body);
     } else {
-      writer.putRecordRow(
-          rowKey, record, type.rowEncoding, expiryTime, createHeader(keys).encode());
+      writer
+          .getRecords()
+          .putRecordRow(rowKey, record, type.rowEncoding, expiryTime, createHeader(keys).encode());
     }
   }
 
@@ -222,7 +223,8 @@ public final class CollectionEditor extends CollectionReader {
   private void unpackElements() {
     ranks = rankOrder == null ? null : getRanks();
     ElementKeys newKeys =
-        new ElementKeys(RowKeys.getSlot(rowKey), writer.allocateValueId(), type.rowLayout);
+        new ElementKeys(
+            RowKeys.getSlot(rowKey), writer.getRecords().allocateValueId(), type.rowLayout);
     createdKeys = new HashSet<>();
     for (HashField element : packedElements) {
       RowKey elementKey = newKeys.forElement(element.name());

@@ -81,7 +81,7 @@ public abstract class CollectionType implements ValueType {
 
   /** Replaces any record at {@code key} with {@code elements}, or deletes it if there is none. */
   public final void storeElements(KeyspaceWriter keyspace, byte[] key, Stream<HashField> elements) {
-    keyspace.deleteRecord(keyspace.findRecord(key));
+    keyspace.getRecords().deleteRecord(keyspace.findRecord(key));
     CollectionEditor editor = openEditor(keyspace, key);
     elements.forEach(element -> editor.putElement(element.name(), element.value()));
     editor.save();
@@ -124,12 +124,14 @@ public abstract class CollectionType implements ValueType {
   @Override
   public final void copyRecord(KeyspaceWriter keyspace, StoredRecord source, byte[] key) {
     if (source.isPacked()) {
-      keyspace.putRecordRow(
-          RowKeys.forRecord(key),
-          null,
-          source.getEncoding(),
-          source.getExpiryTime(),
-          source.copyBody());
+      keyspace
+          .getRecords()
+          .putRecordRow(
+              RowKeys.forRecord(key),
+              null,
+              source.getEncoding(),
+              source.getExpiryTime(),
+              source.copyBody());
       return;
     }
     CollectionEditor copy = openEditor(keyspace, key);
@@ -141,7 +143,9 @@ public abstract class CollectionType implements ValueType {
       position = page.nextPosition();
     }
     copy.save();
-    keyspace.setExpiryTime(requireNonNull(keyspace.findRecord(key)), source.getExpiryTime());
+    keyspace
+        .getRecords()
+        .setExpiryTime(requireNonNull(keyspace.findRecord(key)), source.getExpiryTime());
   }
 
   @Override

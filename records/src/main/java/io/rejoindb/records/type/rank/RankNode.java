@@ -19,7 +19,7 @@ import java.util.List;
  * earlier children. The first entry of a child that is no leaf has that same key.
  */
 final class RankNode {
-  /** Part of no format. journal/collections.md has the measurements behind it. */
+  /** Part of no format, so it can be tuned. See journal/collections.md. */
   private static final int MAX_BYTES = 1024;
 
   /** Keeps the tree shallow even if single keys exceed {@link #MAX_BYTES}. */

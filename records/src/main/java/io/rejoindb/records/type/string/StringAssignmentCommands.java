@@ -73,7 +73,7 @@ final class StringAssignmentCommands {
   private static Reply executeGetdel(KeyspaceWriter keyspace, Arguments arguments) {
     StoredRecord current = StringReads.findString(keyspace, arguments.getKey());
     Reply oldValue = StringReads.readReply(keyspace, current);
-    keyspace.deleteRecord(current);
+    keyspace.getRecords().deleteRecord(current);
     return oldValue;
   }
 
@@ -84,7 +84,7 @@ final class StringAssignmentCommands {
     if (current != null
         && options.hasExpiryOption()
         && options.getExpiryTime(current) != current.getExpiryTime()) {
-      keyspace.setExpiryTime(current, options.getExpiryTime(current));
+      keyspace.getRecords().setExpiryTime(current, options.getExpiryTime(current));
     }
     return oldValue;
   }
@@ -94,7 +94,7 @@ final class StringAssignmentCommands {
     return Replies.ofBoolean(
         current != null
             && StringReads.hasValue(keyspace, current, arguments.getBytes(2))
-            && keyspace.deleteRecord(current));
+            && keyspace.getRecords().deleteRecord(current));
   }
 
   private static Reply executeMset(KeyspaceWriter keyspace, Arguments arguments) {

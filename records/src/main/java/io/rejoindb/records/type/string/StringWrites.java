@@ -29,16 +29,20 @@ public final class StringWrites {
       long expiryTime) {
     RecordLimits.checkValueLength(value.length);
     if (keyspace.isInPast(expiryTime)) {
-      keyspace.deleteRecord(current);
+      keyspace.getRecords().deleteRecord(current);
       return;
     }
     RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
-    keyspace.deleteDependentRows(current);
+    keyspace.getRecords().deleteDependentRows(current);
     if (ChunkedValue.isLarge(value.length)) {
       byte[] body = keyspace.getChunks().writeValue(RowKeys.getSlot(rowKey), value).encode();
-      keyspace.putRecordRow(rowKey, current, StringType.CHUNKED_ENCODING, expiryTime, body);
+      keyspace
+          .getRecords()
+          .putRecordRow(rowKey, current, StringType.CHUNKED_ENCODING, expiryTime, body);
     } else {
-      keyspace.putRecordRow(rowKey, current, StringType.INLINE_ENCODING, expiryTime, value);
+      keyspace
+          .getRecords()
+          .putRecordRow(rowKey, current, StringType.INLINE_ENCODING, expiryTime, value);
     }
   }
 
@@ -74,8 +78,10 @@ public final class StringWrites {
         && changedBytes <= Math.max(MAX_IN_PLACE_BYTES, length / 2)) {
       byte[] body =
           keyspace.getChunks().writeRange(current.getChunkedValue(), (int) offset, part).encode();
-      keyspace.putRecordRow(
-          current.rowKey(), current, current.getEncoding(), current.getExpiryTime(), body);
+      keyspace
+          .getRecords()
+          .putRecordRow(
+              current.rowKey(), current, current.getEncoding(), current.getExpiryTime(), body);
     } else {
       keyspace.countWork(length);
       byte[] value =

@@ -47,7 +47,7 @@ class UnchunkedValueTest {
     keyspace =
         new KeyspaceWriter(new RowOverlay(store.getLatestRows()), history, TokenPolicy.DEFAULT);
     GroupSettings settings = new GroupSettings(new ClusterDimensions(1, 3, 0), List.of(), 1);
-    keyspace.updateGroupState(new GroupState(GroupFormat.LATEST, settings));
+    keyspace.getGroupState().updateGroupState(new GroupState(GroupFormat.LATEST, settings));
   }
 
   @AfterEach
@@ -57,8 +57,14 @@ class UnchunkedValueTest {
 
   @Test
   void stringIsReadWholeAndSplitByItsNextWrite() {
-    keyspace.putRecordRow(
-        RowKeys.forRecord(KEY), null, StringType.INLINE_ENCODING, StoredRecord.NO_EXPIRY, value);
+    keyspace
+        .getRecords()
+        .putRecordRow(
+            RowKeys.forRecord(KEY),
+            null,
+            StringType.INLINE_ENCODING,
+            StoredRecord.NO_EXPIRY,
+            value);
     assertThat(StringReads.readValue(keyspace, findRecord())).isEqualTo(value);
 
     value[5]++;
@@ -70,13 +76,16 @@ class UnchunkedValueTest {
   @Test
   void hashAtItsChunkLimitKeepsAFurtherValueInTheFieldRow() {
     int chunkCount = CollectionEditor.MAX_CHUNK_COUNT - 1;
-    byte[] body = new CollectionHeader(keyspace.allocateValueId(), 1, chunkCount, 0, 0).encode();
-    keyspace.putRecordRow(
-        RowKeys.forRecord(KEY),
-        null,
-        new Encoding(Encoding.HASH_TYPE_ID, Layout.HASHED_ELEMENTS).getCode(),
-        StoredRecord.NO_EXPIRY,
-        body);
+    byte[] body =
+        new CollectionHeader(keyspace.getRecords().allocateValueId(), 1, chunkCount, 0, 0).encode();
+    keyspace
+        .getRecords()
+        .putRecordRow(
+            RowKeys.forRecord(KEY),
+            null,
+            new Encoding(Encoding.HASH_TYPE_ID, Layout.HASHED_ELEMENTS).getCode(),
+            StoredRecord.NO_EXPIRY,
+            body);
 
     CollectionEditor hash = HashType.INSTANCE.openEditor(keyspace, KEY);
     hash.putElement(FIELD, value);
