@@ -61,4 +61,26 @@ the fields that it needs, for any type. Without a listener nothing is allocated.
 
 ## Measurements
 
-@@BENCH@@
+One group of three and `valkey-benchmark -c 16 -P 8` shared 8 cores with a second cluster and with running tests, so single figures vary by a factor of two.
+These are thousands of requests per second, from one run of 20,000 requests each. Ten million elements were not measured.
+
+| Command | 50 elements | 1,000 | 1,000,000 |
+| --- | --- | --- | --- |
+| `SISMEMBER` | 40 | 71 | 36 |
+| `SRANDMEMBER` | 59 | 25 | 30 |
+| `ZRANK` | 27 | 65 | 21 |
+| `LINDEX` | 38 | 67 | 67 |
+| `ZINCRBY` | 17 | 13 | 6.8 |
+| `RPOPLPUSH` | 13 | 15 | 13 |
+
+Loading a million elements in commands of 20,000 took 15 s for a set, 30 s for a sorted set and 24 s for a list.
+
+Strings and hashes, in four alternating runs against 4e782122, as the ratio of the new rate to the old. The new build has other changes too, and had run the commands above.
+The noise would hide a loss of 20%, and `HGET` was slower in three runs, so it needs a quiet machine.
+
+| Command | Ratios |
+| --- | --- |
+| `SET` | 1.96, 1.42, 1.06, 0.92 |
+| `GET` | 1.11, 1.45, 0.81, 0.80 |
+| `HSET` | 1.16, 1.14, 0.78, 1.03 |
+| `HGET` | 0.83, 1.09, 0.94, 0.62 |
