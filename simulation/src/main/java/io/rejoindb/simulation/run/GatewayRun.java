@@ -2,9 +2,9 @@ package io.rejoindb.simulation.run;
 
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
-import io.rejoindb.simulation.control.BallotOperator;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.simulation.control.BallotOperator;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;

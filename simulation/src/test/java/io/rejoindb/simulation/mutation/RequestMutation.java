@@ -208,7 +208,7 @@ enum RequestMutation {
           + " historyId, position, Timeline.readLastMark(snapshot), position, cursor.slots(), cursor.copy()), snapshot); });"),
   MOVE_IS_A_CHANGE_IN_THE_FEED(
       "FeedReproducesTheStore",
-      "SlotRows",
+      "RecordRows",
       "EntryAnnotation.Kind.TRANSFERRED",
       "EntryAnnotation.Kind.DELETED");
 
