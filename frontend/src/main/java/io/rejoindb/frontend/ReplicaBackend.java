@@ -225,7 +225,10 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   public boolean reserveReplyMemory(RecordExchange exchange) {
     connection.getReplies().encodeReadyReplies(connection.getLoop());
     return connection.getReplies().isNext(exchange)
-        && exchange.getRequest().reserveReplyMemory(connection::onMemoryAvailable);
+        && exchange
+            .getRequest()
+            .getReplyMemory()
+            .tryReserveMissingBytes(connection::onMemoryAvailable);
   }
 
   @Override

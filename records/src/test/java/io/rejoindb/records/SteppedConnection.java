@@ -119,7 +119,7 @@ class SteppedConnection implements RequestRouter.Connection<SteppedConnection.Ca
 
   @Override
   public boolean reserveReplyMemory(Call call) {
-    return call.getRequest().reserveReplyMemory(() -> {});
+    return call.getRequest().getReplyMemory().tryReserveMissingBytes(() -> {});
   }
 
   @Override

@@ -60,7 +60,7 @@ final class FeedRead {
     this.request = request;
     this.onFinished = onFinished;
     arguments = requireNonNull(request.findFeedRequest());
-    memory = request.getReplyResources();
+    memory = request.getReplyMemory().getResources();
     startNanos = loop.getNanos();
   }
 

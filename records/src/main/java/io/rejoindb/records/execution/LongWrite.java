@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.SlotScope;
 import io.rejoindb.resp.RequestDecoder;
 import java.util.BitSet;
 import java.util.concurrent.Semaphore;
@@ -61,7 +62,7 @@ final class LongWrite {
     request = queue.getFirstRequest();
     slots = request.listSlots();
     valueSlots = request.listValueSlots();
-    listsOtherKeys = request.listsOtherKeys();
+    listsOtherKeys = request.getScope().otherSlots() == SlotScope.Access.LISTS_KEYS;
   }
 
   /** After a conflict, an attempt keeps other writes off its slots. */

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceForks;
 import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.SlotScope;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.Reply;
 import java.util.LinkedHashMap;
@@ -139,7 +140,7 @@ final class LongWriteRunner {
       return false;
     }
     // Its connection may have answered it meanwhile, as it does when the process shuts down.
-    Reply refusal = queue.getFirstRequest().findEarlierRefusal();
+    Reply refusal = queue.getFirstRequest().getPosition().findEarlierRefusal();
     if (refusal == null && !write.isAborted()) {
       // A refusal has no effects, and has stopped the connection's later writes, so it is final.
       if (queue.getFirstRequest().isRefused()) {
@@ -286,7 +287,7 @@ final class LongWriteRunner {
         forks.openFork(write.slots, write.estimateVersionCount(), stager.isOwner(write.queue));
     write.fork.limitConflicts(write.valueSlots, write.listsOtherKeys);
     write.fork.advanceClock(write.leadMillis);
-    if (write.queue.getFirstRequest().countsKeysBesideOneSlot()) {
+    if (write.queue.getFirstRequest().getScope().otherSlots() == SlotScope.Access.COUNTS_KEYS) {
       write.fork.requireUnchangedOwnership();
     }
     write.hasWaitedForClock = false;

@@ -57,7 +57,7 @@ public final class RecordPipeline {
     if (isEmpty()) {
       session = service.getActiveSession();
     }
-    request.reset();
+    request.startFlight();
     waitingRequests.add(request);
   }
 

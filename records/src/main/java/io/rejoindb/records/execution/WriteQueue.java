@@ -138,7 +138,7 @@ final class WriteQueue {
 
   private void refuseRequests(List<Request> requests, WriteResult result) {
     if (result == WriteResult.OVERLOADED) {
-      requests.forEach(request -> request.markRefused(WriteResult.OVERLOAD_ERROR));
+      requests.forEach(request -> request.getPosition().markRefused(WriteResult.OVERLOAD_ERROR));
     }
     reportResult(requests, result);
   }

@@ -1,10 +1,9 @@
 package io.rejoindb.records.request;
 
+import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.rejoindb.commands.reply.ReplySizes;
-import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.platform.memory.Reservation;
@@ -20,7 +19,6 @@ import io.rejoindb.records.keyspace.UncertainTimeException;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.records.row.RowKeys;
-import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestDecoder;
@@ -29,12 +27,14 @@ import io.rejoindb.store.SnapshotPin;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One command or transaction of a connection, and its result. Only the connection's thread calls
- * the public methods.
+ * The execution state and the result of one command or transaction, whose immutable parts are its
+ * {@link RequestBody} and its {@link SlotScope}.
+ *
+ * <p>A request belongs to its connection's thread, except during a <em>flight</em>, from {@link
+ * #startFlight} to {@link #complete}, in which one other thread at a time may execute it.
  */
 public final class Request {
   /** The slot of a request that has no key. */
@@ -50,14 +50,14 @@ public final class Request {
     NOT_LEADER,
     /**
      * Not applied, because its reply lacked memory, its slot was not served, or an earlier request
-     * was given back. See {@link #reserveReplyMemory}.
+     * was given back. See {@link #needsReplyMemory}.
      */
     DEFERRED
   }
 
-  private final int slot;
   private final long sizeBytes;
   private final boolean isWrite;
+  private SlotScope scope;
 
   // Dropped on release, because a batch refers to its requests until all of them are done.
   private RequestBody body;
@@ -66,25 +66,13 @@ public final class Request {
   private @Nullable FeedRequest feedRequest;
   private boolean hasDryRun = true;
 
-  /**
-   * Differs from {@link #slot} in a transaction that also has a command without a key, and after
-   * {@link #requireSlot}.
-   */
-  private int keySlot;
+  private PipelinePosition position = PipelinePosition.NONE;
 
-  private boolean countsKeysBesideOneSlot;
-
-  /** Whether this is a transaction that only lists or flushes the slots other than its own. */
-  private boolean readsOnlyValuesOfKeySlot;
-
-  private @Nullable RequestSequence sequence;
-  private @Nullable PipelineRedirections redirections;
-  private long number;
+  /** Null for a request without a connection, whose reply counts against no budget. */
+  private @Nullable ReplyMemory memory;
 
   // Written by the thread that executes the request, before it hands the request back.
   private @Nullable Reply reply;
-  private @Nullable ReplyResources resources;
-  private long missingReplyBytes;
   private boolean wasSlotUnavailable;
 
   private @Nullable Outcome outcome;
@@ -93,10 +81,9 @@ public final class Request {
   /** Is set if the request was released while in flight, and is then released on completion. */
   private volatile @Nullable Reservation abandonedReservation;
 
-  private Request(RequestBody body, int slot, long sizeBytes) {
+  private Request(RequestBody body, SlotScope scope, long sizeBytes) {
     this.body = body;
-    this.slot = slot;
-    keySlot = slot;
+    this.scope = scope;
     this.sizeBytes = sizeBytes;
     isWrite = body.command().getSpec().isWrite();
   }
@@ -121,8 +108,7 @@ public final class Request {
                 .toList()
             : List.of();
     RequestBody body = new RequestBody(command, arguments, largeValues, List.of(), null);
-    boolean spansGroup = command.getSpec().hasFlag(CommandFlag.SPANS_GROUP);
-    return new Request(body, spansGroup ? NO_SLOT : slot, sizeBytes).requireSlot(slot);
+    return new Request(body, SlotScope.ofCommand(command.getSpec(), slot), sizeBytes);
   }
 
   /** Creates the request for {@code WATCH key...}, which adds the keys to {@code watchSet}. */
@@ -145,41 +131,29 @@ public final class Request {
   public static Request ofFeed(FeedRequest feedRequest, byte[][] arguments, int slot) {
     RequestBody body =
         new RequestBody(FeedCommand.COMMAND, RequestBody.NO_ARGUMENTS, List.of(), List.of(), null);
-    Request request = new Request(body, slot, computeSize(arguments));
+    Request request =
+        new Request(
+            body, SlotScope.ofCommand(FeedCommand.COMMAND.getSpec(), slot), computeSize(arguments));
     request.feedRequest = feedRequest;
     return request;
   }
 
   /** Creates the request for {@code EXEC}; see {@link RequestBody#createTransaction}. */
   public static Request exec(List<Request> queued, @Nullable WatchSet watchSet) {
-    int slot = queued.isEmpty() ? NO_SLOT : queued.getFirst().slot;
-    long sizeBytes = REQUEST_OVERHEAD_BYTES;
-    for (Request request : queued) {
-      slot = request.slot == slot ? slot : NO_SLOT;
-      sizeBytes += request.sizeBytes;
-    }
-    List<RequestBody> bodies = queued.stream().map(request -> request.body).toList();
-    Request transaction =
-        new Request(RequestBody.createTransaction(bodies, watchSet), slot, sizeBytes);
-    queued.forEach(each -> transaction.keySlot = Math.max(transaction.keySlot, each.slot));
-    transaction.countsKeysBesideOneSlot =
-        slot == NO_SLOT
-            && transaction.keySlot != NO_SLOT
-            && queued.stream()
-                .allMatch(each -> each.slot == transaction.keySlot || each.body.isKeyCount());
-    transaction.readsOnlyValuesOfKeySlot =
-        slot == NO_SLOT
-            && queued.stream()
-                .allMatch(each ->
-                    each.slot == NO_SLOT
-                        ? each.body.isListing() || each.body.isFlush()
-                        : each.slot == transaction.keySlot);
-    return transaction;
+    long sizeBytes =
+        REQUEST_OVERHEAD_BYTES + queued.stream().mapToLong(Request::getSizeBytes).sum();
+    List<RequestBody> bodies = queued.stream().map(Request::getBody).toList();
+    return new Request(
+        RequestBody.createTransaction(bodies, watchSet),
+        SlotScope.ofTransaction(queued),
+        sizeBytes);
   }
 
   /** Has this request redirected unless the group owns {@code requiredSlot}, and returns it. */
   public Request requireSlot(int requiredSlot) {
-    keySlot = requiredSlot;
+    if (requiredSlot != scope.keySlot()) {
+      scope = new SlotScope(requiredSlot, scope.otherSlots());
+    }
     return this;
   }
 
@@ -190,8 +164,26 @@ public final class Request {
     return this;
   }
 
+  public SlotScope getScope() {
+    return scope;
+  }
+
+  RequestBody getBody() {
+    return body;
+  }
+
+  public PipelinePosition getPosition() {
+    return position;
+  }
+
+  /** Returns the memory of the reply. The request must have a connection. */
+  public ReplyMemory getReplyMemory() {
+    return requireNonNull(memory, "the request has no connection");
+  }
+
+  /** Returns the only slot that the request uses, or {@link #NO_SLOT}. */
   public int getSlot() {
-    return slot;
+    return scope.getOnlySlot();
   }
 
   /** Returns whether the request needs a log entry. That includes WATCH and EXEC. */
@@ -241,59 +233,19 @@ public final class Request {
    * Refuses a write that is not in flight if it is behind a refusal, and returns whether it did.
    */
   public boolean refuseIfBehindRefusal() {
-    Reply error = findEarlierRefusal();
+    Reply error = position.findEarlierRefusal();
     if (error != null) {
-      completeWithError(requireNonNullElse(findEarlierRedirection(), error));
+      completeWithError(requireNonNullElse(position.findEarlierRedirection(getKeySlot()), error));
     }
     return error != null;
   }
 
-  /** Returns the reply for a write that may be in one pipeline with a redirected one, or null. */
-  public @Nullable Reply findEarlierRedirection() {
-    return isWrite && sequence != null
-        ? sequence.findRedirection(requireNonNull(redirections), number, keySlot)
-        : null;
-  }
-
-  /** Keeps this process from executing the later writes of the request's pipeline. */
-  public void markRedirected(IntFunction<Reply> replyForSlot) {
-    if (isWrite && sequence != null) {
-      sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
-    }
-  }
-
-  /** Opens a refusal at this read, so that the later writes of its pipeline are redirected too. */
-  public void markReadRedirected(IntFunction<Reply> replyForSlot) {
-    if (sequence != null) {
-      sequence.markRedirected(requireNonNull(redirections), NO_SLOT, replyForSlot);
-      sequence.markRefused(number, replyForSlot.apply(slot));
-    }
-  }
-
-  /** Like {@link #markRedirected}, for the writes to the request's slot alone. */
-  public void markSlotRedirected(IntFunction<Reply> replyForSlot) {
-    if (isWrite && sequence != null) {
-      sequence.markRedirected(requireNonNull(redirections), keySlot, replyForSlot);
-    }
-  }
-
   /**
-   * Returns whether the request must not be submitted before {@link #reserveReplyMemory} succeeds.
+   * Returns whether the request must not be submitted before {@link
+   * ReplyMemory#tryReserveMissingBytes} succeeds.
    */
   public boolean needsReplyMemory() {
-    return missingReplyBytes > 0;
-  }
-
-  /** Calls {@link Reservation#resizeOrWait} for the reply, which must be its connection's next. */
-  public boolean reserveReplyMemory(Runnable onAvailable) {
-    boolean isReserved = requireNonNull(resources).reserveForRetry(missingReplyBytes, onAvailable);
-    missingReplyBytes = isReserved ? 0 : missingReplyBytes;
-    return isReserved;
-  }
-
-  /** Returns whether the budget has refused {@link #reserveReplyMemory}. */
-  public boolean isWaitingForReplyMemory() {
-    return requireNonNull(resources).getReservation().isWaiting();
+    return memory != null && memory.isMissing();
   }
 
   /** Refuses a deferred request, and removes it from the waiters of the budget. */
@@ -315,19 +267,17 @@ public final class Request {
     reservation.release();
   }
 
-  void attach(
-      RequestSequence owner,
-      long sequenceNumber,
-      PipelineRedirections pipelineRedirections,
-      ReplyResources replyResources) {
-    sequence = owner;
-    redirections = pipelineRedirections;
-    number = sequenceNumber;
-    resources = replyResources;
+  void attach(PipelinePosition pipelinePosition, ReplyMemory replyMemory) {
+    checkInvariant(
+        memory == null && outcome == null,
+        "a request joins one connection, before its execution",
+        outcome);
+    position = pipelinePosition;
+    memory = replyMemory;
   }
 
   public @Nullable SnapshotPin findPin() {
-    return resources == null ? null : resources.findPin();
+    return memory == null ? null : memory.getResources().findPin();
   }
 
   /**
@@ -347,51 +297,22 @@ public final class Request {
   /** Returns the row of the first key, or null if the command has no key of its own. */
   public @Nullable RowKey findFirstRecordKey() {
     byte[] key = body.findFirstKey();
-    return key == null ? null : RowKeys.forRecord(keySlot, key);
+    return key == null ? null : RowKeys.forRecord(scope.keySlot(), key);
   }
 
   /** Returns the slots whose records the request may read or change. */
   public BitSet listSlots() {
-    BitSet slots = body.watchSet() == null ? new BitSet() : body.watchSet().listSlots();
-    if (slot == NO_SLOT && !countsKeysBesideOneSlot) {
-      slots.set(0, HashSlots.SLOT_COUNT);
-    } else {
-      slots.set(keySlot);
-    }
-    return slots;
+    return scope.addSlots(body.listWatchedSlots());
   }
 
   /** Returns those of {@link #listSlots} whose values the request may read or overwrite. */
   public BitSet listValueSlots() {
-    if (!readsOnlyValuesOfKeySlot) {
-      return listSlots();
-    }
-    BitSet slots = body.watchSet() == null ? new BitSet() : body.watchSet().listSlots();
-    if (keySlot != NO_SLOT) {
-      slots.set(keySlot);
-    }
-    return slots;
-  }
-
-  /** Returns whether the reply depends on the keys outside {@link #listValueSlots}. */
-  public boolean listsOtherKeys() {
-    return readsOnlyValuesOfKeySlot
-        && !countsKeysBesideOneSlot
-        && body.queuedBodies().stream().anyMatch(RequestBody::isListing);
-  }
-
-  /**
-   * Returns whether this is a transaction on one slot that also has {@code DBSIZE}. No other
-   * command depends on that reply, so {@link #addToKeyCounts} can correct it for changes to other
-   * slots.
-   */
-  public boolean countsKeysBesideOneSlot() {
-    return countsKeysBesideOneSlot;
+    return scope.addValueSlots(body.listWatchedSlots());
   }
 
   /** Adds {@code keyCount} to each reply to {@code DBSIZE} of the last {@link #execute}. */
   public void addToKeyCounts(long keyCount) {
-    if (countsKeysBesideOneSlot && keyCount != 0 && reply != null) {
+    if (scope.otherSlots() == SlotScope.Access.COUNTS_KEYS && keyCount != 0 && reply != null) {
       reply = body.addToKeyCounts(reply, keyCount);
     }
   }
@@ -417,23 +338,20 @@ public final class Request {
   }
 
   public int getKeySlot() {
-    return keySlot;
+    return scope.keySlot();
   }
 
   /** Returns the slot of a read, or {@link #NO_SLOT} if it can observe the writes of every slot. */
   public int getReadSlot() {
-    return feedRequest == null ? slot : NO_SLOT;
+    return feedRequest == null ? getSlot() : NO_SLOT;
   }
 
   /** Returns whether the request may be executed in a state with {@code ownership}. */
   public boolean isServedUnder(SlotOwnership ownership) {
-    if (sequence != null && ownership.needsConfirmation()) {
+    if (position.hasConnection() && ownership.needsConfirmation()) {
       return false;
     }
-    return slot != NO_SLOT
-        ? ownership.servesSlot(slot)
-        : isLoopTask
-            || (!ownership.hasFrozenSlots() && (keySlot == NO_SLOT || ownership.ownsSlot(keySlot)));
+    return (isLoopTask && getSlot() == NO_SLOT) || scope.isServedUnder(ownership);
   }
 
   /** Returns whether the last {@link #execute} deferred the request because of its slot. */
@@ -465,19 +383,18 @@ public final class Request {
   }
 
   private void computeReply(KeyspaceReader keyspace) {
-    reply = findEarlierRefusal();
+    ReplyResources resources = memory == null ? null : memory.getResources();
+    reply = position.findEarlierRefusal();
     keyspace.beginRequest(resources);
     wasSlotUnavailable = reply == null && !isServedUnder(keyspace.getOwnership());
     if (wasSlotUnavailable) {
       discardReply();
-      if (sequence != null) {
-        sequence.markDeferred(number);
-      }
-    } else if (sequence == null || resources == null) {
+      position.markDeferred();
+    } else if (resources == null) {
       reply = body.execute(keyspace);
     } else if (reply != null) {
       resources.release();
-    } else if (sequence.isBehindDeferral(number) || (!isWrite && abandonedReservation != null)) {
+    } else if (position.isBehindDeferral() || (!isWrite && abandonedReservation != null)) {
       discardReply();
     } else {
       executeWithinBudget(keyspace, resources);
@@ -490,7 +407,7 @@ public final class Request {
       reply = body.execute(keyspace);
       replyResources.finishReply(reply);
       if (RequestSequence.isNotApplied(reply)) {
-        markRefused(reply);
+        position.markRefused(reply);
       }
     } catch (MemoryShortageException shortage) {
       discardEffects(keyspace);
@@ -500,17 +417,13 @@ public final class Request {
 
   public void defer(MemoryShortageException shortage) {
     discardReply();
-    missingReplyBytes = shortage.getRetryBytes();
-    requireNonNull(sequence).markDeferred(number);
-  }
-
-  public ReplyResources getReplyResources() {
-    return requireNonNull(resources);
+    getReplyMemory().recordShortage(shortage);
+    position.markDeferred();
   }
 
   /** Takes the place of {@link #execute}, or throws a {@link MemoryShortageException}. */
   public void setComputedReply(Reply computedReply) {
-    getReplyResources().finishReply(computedReply);
+    getReplyMemory().getResources().finishReply(computedReply);
     reply = computedReply;
   }
 
@@ -527,7 +440,7 @@ public final class Request {
 
   /** Takes the place of {@link #execute}, with {@code error} as the reply. */
   public void refuseExecution(Reply error) {
-    markRefused(error);
+    position.markRefused(error);
     discardReply();
     reply = replaceWatchedRedirection(error);
   }
@@ -547,31 +460,22 @@ public final class Request {
     return reply == null;
   }
 
-  /**
-   * Stops the later writes of the connection. The thread that refuses a request calls it at once.
-   */
-  public void markRefused(Reply error) {
-    if (isWrite && sequence != null) {
-      sequence.markRefused(number, error);
-    }
-  }
-
   /** Ends the request's flight. A deferred request turns {@code REPLIED} into {@code DEFERRED}. */
   public void complete(Outcome result) {
     outcome = result == Outcome.REPLIED && isDeferred() ? Outcome.DEFERRED : result;
     isInFlight = false;
-    if (result == Outcome.NOT_LEADER && sequence != null) {
+    if (result == Outcome.NOT_LEADER) {
       // A later read that is already confirmed would see an earlier state than this request's
       // retry.
-      sequence.markDeferred(number);
+      position.markDeferred();
     }
     Reservation reservation = abandonedReservation;
     if (reservation != null) {
       release(reservation);
     } else if (outcome != Outcome.REPLIED) {
       discardReply();
-    } else if (resources != null) {
-      resources.endRetry();
+    } else if (memory != null) {
+      memory.getResources().endRetry();
     }
   }
 
@@ -583,35 +487,24 @@ public final class Request {
     complete(Outcome.REPLIED);
   }
 
-  /** Reserves {@code byteCount} for a reply that another process computes. */
-  public boolean tryReserveReply(long byteCount) {
-    return requireNonNull(resources).getReservation().tryResize(byteCount);
-  }
-
   /** Ends the request's flight with the reply of another process. */
   public void completeWithReply(Reply remoteReply) {
     reply = remoteReply;
-    requireNonNull(resources)
-        .getReservation()
-        .forceResize(ReplySizes.estimateHeapBytes(remoteReply));
+    getReplyMemory().countRemoteReply(remoteReply);
     complete(Outcome.REPLIED);
   }
 
-  /** Starts the request's flight. */
-  public void reset() {
+  public void startFlight() {
+    checkInvariant(!isInFlight, "a request is in one flight at a time", outcome);
     reply = null;
     outcome = null;
     isInFlight = true;
   }
 
-  public @Nullable Reply findEarlierRefusal() {
-    return isWrite && sequence != null ? sequence.findRefusal(number) : null;
-  }
-
   private void discardReply() {
     reply = null;
-    if (resources != null) {
-      resources.release();
+    if (memory != null) {
+      memory.getResources().release();
     }
   }
 

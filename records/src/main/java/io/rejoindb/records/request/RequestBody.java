@@ -10,6 +10,7 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,11 @@ record RequestBody(
       }
     }
     return Reply.array(elements);
+  }
+
+  /** Returns a new set with the slots of the watched keys. */
+  BitSet listWatchedSlots() {
+    return watchSet == null ? new BitSet() : watchSet.listSlots();
   }
 
   /** Returns the first key, or null if the command has no key of its own. */

@@ -70,10 +70,8 @@ public final class RequestSequence {
   /** Appends {@code request}, which has never been submitted, and returns its new number. */
   public long addRequest(Request request) {
     request.attach(
-        this,
-        ++lastNumber,
-        redirections,
-        new ReplyResources(replyAccount.createReservation(), maxReplyBytes));
+        new PipelinePosition(this, redirections, ++lastNumber, request.isWrite()),
+        new ReplyMemory(new ReplyResources(replyAccount.createReservation(), maxReplyBytes)));
     return lastNumber;
   }
 

@@ -69,11 +69,13 @@ public final class ForwardingStream {
           || (!request.isWrite() && request.getKeySlot() != request.getSlot())
           || request.getSizeBytes() > ForwardedRequest.MAX_SIZE_BYTES
           // That covers the link's copy of the request, too.
-          || !request.tryReserveReply(request.getSizeBytes() + ForwardedRequest.MAX_SIZE_BYTES)) {
+          || !request
+              .getReplyMemory()
+              .tryReserveRemoteReply(request.getSizeBytes() + ForwardedRequest.MAX_SIZE_BYTES)) {
         isEnded = true;
         return false;
       }
-      request.reset();
+      request.startFlight();
       flights.add(new Flight(request, loop, listener));
       forwarder
           .getLink()

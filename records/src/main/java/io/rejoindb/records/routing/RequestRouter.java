@@ -288,7 +288,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         case SlotRoute.Execute _ -> {
           if (!request.needsReplyMemory() || connection.reserveReplyMemory(next)) {
             submit(next);
-          } else if (request.isWaitingForReplyMemory() && memoryTimer.checkTimeout(request)) {
+          } else if (request.getReplyMemory().isWaiting() && memoryTimer.checkTimeout(request)) {
             request.endWaitForReplyMemory();
           } else {
             cancelHoldTimer();
@@ -342,7 +342,11 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   private void redirectToGroup(E exchange, @Nullable GroupId owner) {
     Reply reply = connection.redirectToGroup(exchange.getRequest().getKeySlot(), owner);
     if (RequestSequence.isRedirection(reply)) {
-      exchange.getRequest().markSlotRedirected(slot -> connection.redirectToGroup(slot, owner));
+      Request request = exchange.getRequest();
+      request
+          .getPosition()
+          .markSlotRedirected(
+              request.getKeySlot(), slot -> connection.redirectToGroup(slot, owner));
     }
     answerWithError(exchange, reply);
   }
@@ -358,7 +362,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       if (next.getRequest().refuseIfBehindRefusal()) {
         continue;
       }
-      if (next.getRequest().findEarlierRedirection() != null
+      if (next.getRequest().getPosition().findEarlierRedirection(next.getRequest().getKeySlot())
+              != null
           || isBehindUnreadRefusal(next.getRequest())
           || !stream.tryForward(next, loop, this)) {
         return false;
@@ -395,7 +400,8 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       return false;
     }
     if (sequence.redirectsAllReads()) {
-      exchange.getRequest().markReadRedirected(sequence.getLastRedirection());
+      Request read = exchange.getRequest();
+      read.getPosition().markReadRedirected(read.getSlot(), sequence.getLastRedirection());
     }
     answerWithError(exchange, error);
     return true;
@@ -403,7 +409,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
 
   private boolean refuseIfBehindUnreadRefusal(E exchange) {
     Request request = exchange.getRequest();
-    Reply error = request.findEarlierRedirection();
+    Reply error = request.getPosition().findEarlierRedirection(request.getKeySlot());
     if (error == null || !sequence.areAllSlotsRedirected()) {
       Reply unreadError = connection.findWriteRefusal(exchange, request.getKeySlot());
       error = unreadError == null ? error : unreadError;
@@ -415,7 +421,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       request.completeWithError(error);
     } else if (sequence.refusesAllWrites()) {
       // The writes behind it then get redirections too, which libraries follow.
-      request.markRedirected(sequence.getLastRedirection());
+      request.getPosition().markRedirected(sequence.getLastRedirection());
       request.completeWithError(error);
     } else {
       answerWithError(exchange, error);
@@ -514,7 +520,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       }
       Reply error = replyForSlot.apply(request.getSlot());
       if (RequestSequence.isRedirection(error)) {
-        request.markRedirected(replyForSlot);
+        request.getPosition().markRedirected(replyForSlot);
       }
       answerWithError(exchange, error);
     }
