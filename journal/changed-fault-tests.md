@@ -257,3 +257,16 @@ These await a second reader. [latest-restore-point](latest-restore-point.md) and
 | `theArchiverReportsAGroupOfItsBackupThatItsConfigurationLacks`, and the same step in `PointInTimeRestoreTest` | The archiver must now archive that group, instead of reporting it. |
 | `anArchiverWhoseWriteHangsIsBehind`, `eachAppendAndEachResumptionSyncsTheSegment` | A hung sync replaces the FIFO, and a recording `Disk` replaces the JFR events, since the archive now writes through `Disk`. |
 | `oneRestoredGroupServesWithoutTheOthers` (now `…WhileAnotherWaits`) | **Weaker:** two members of the other group run, because every recovery now hears its observers. |
+
+## Pushed watermarks
+
+By the change's author; no second reader has judged these yet. All are in `RejoinClientTest` unless named.
+
+| Test | What changed | Why |
+| --- | --- | --- |
+| The six `refreshesTheWatermark…` tests, `refreshesABusyGroupAboutOncePerDelay`, `idleClientRefreshesItsWatermarkAtTheSuccessorOfAFailedLeader` | Replaced by `watermarkCoversACallWhenItCompletesDuringABacklog` and `usesOneConnectionAndNoWatermarkRequestWithoutABacklog` | They waited for a poll. The watermark must now be there when the call completes. |
+| `keepsItsLeaderWhenTheConnectionOfARefreshIsRefused`, `keepsItsWriteConnectionWhenTheReadConnectionIsRefused` | Replaced by `readsAndWritesShareTheEstablishedConnectionAtTheConnectionLimit` | Reads must now succeed at the limit too. |
+| `watermarkOfAFormerOwnerCoversItsReleaseOfTheSlots`, `rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs`, the case without epochs of `SlotEpochsTest` | Deleted | Every supported leader sends slot epochs, with the first reply for a moved slot. `SlotEpochsTest` and `JavaClientTest` cover that rollback. |
+| `followsMovedSlotsToAnUnknownGroupWithTheTokenOfAnAmbiguousAttempt` | The seeds learn of the move before the second call | That call may use another I/O thread, which loads its own slot map. |
+| `JavaClientTest` | It no longer waits for a watermark before the rollback | Stricter |
+| `SchedulingTest.massExpiryHasTwoBatchesUnappliedAtATime` | The bounds on two batches' bytes are 1.6 times as high | Each deletion also writes a row for [watch stamps](router-protocol.md#watch): two batches have 49,205 bytes. One or three still fail. |

@@ -15,3 +15,6 @@
 It was undone, and the bug is **open**. Not tried: sending the refused calls on the established connection, which must keep the order of writes when the other reopens.
 
 **Test.** `RejoinClientTest.keepsItsWriteConnectionWhenTheReadConnectionIsRefused` is expected to fail.
+
+**Outcome.** Fixed. Reads and writes [share one connection](../router-protocol.md#connections), and a second is optional: if it is refused, its calls use the first, and none is tried for a second.
+The test is now `readsAndWritesShareTheEstablishedConnectionAtTheConnectionLimit`.

@@ -25,3 +25,6 @@ The refresh still waits behind the calls of all connections if the leader [refus
 
 **Test.** `RejoinClientTest.refreshesTheWatermarkDuringABacklogOfWrites`, `refreshesTheWatermarkDuringABacklogOfReads` and `refreshesTheWatermarkDuringABacklogOfReadsAndWrites`.
 For the fourth fix, `refreshesTheWatermarkWhileOneReadIsStalled` and `refreshesTheWatermarkBehindOneStalledCall`. `refreshesTheWatermarkDuringABacklogAtTheConnectionLimit` is expected to fail.
+
+**Outcome.** Fixed by [pushing the position](../router-protocol.md#the-watermark) ahead of the replies. All four fixes and their tests are deleted with the polling.
+The tests are `RejoinClientTest.watermarkCoversACallWhenItCompletesDuringABacklog` and `HandshakeTest.pushesEachNewPositionBeforeTheReplyThatDependsOnIt`.

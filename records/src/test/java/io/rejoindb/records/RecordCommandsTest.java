@@ -73,7 +73,7 @@ class RecordCommandsTest extends ServingFixture {
             "[1 [[nil [[{s}1 5 w] [{s}3 4 v] [{s}5 6 w]]] [nil [[{s}5 6 w] [{s}3 4 v] [{s}1 5 w]]]]]");
     client.call("FLUSHALL");
     assertThat(client.call("RJ.TXN {s} DO 3 SET {s}9 x DO 2 RJ.RANGE {s}"))
-        .isEqualTo("[1 [OK [nil [[{s}9 7 x]]]]]");
+        .isEqualTo("[1 [OK [nil [[{s}9 8 x]]]]]");
   }
 
   @Test

@@ -169,7 +169,7 @@ class SchedulingTest {
     replica.advanceTime(Duration.ofMillis(200));
     assertThat(
             replica.log.stream().skip(startIndex).mapToInt(entry -> entry.payload().length).sum())
-        .isBetween(20_000, 40_000);
+        .isBetween(32_000, 64_000);
     replica.releaseAll();
     assertThat(replica.call("DBSIZE")).isEqualTo("0");
     assertThat(replica.countRows(RowFamily.EXPIRY)).isZero();

@@ -101,8 +101,7 @@ class JavaClientTest {
           .attachVolume(member, cluster.getVolumes().copyVolume(cluster.getProcess(member)));
     }
     IntStream.range(0, 200).forEach(_ -> client.execute(Commands.increment("counter", 1)));
-    Conditions.waitUntil(
-        "the watermark", () -> client.getWatermarks().getFirst().commitIndex() >= 200);
+    assertThat(client.getWatermarks().getFirst().commitIndex()).isGreaterThanOrEqualTo(200);
 
     cluster.killAll();
     cluster.startAll();
@@ -121,9 +120,6 @@ class JavaClientTest {
     RejoinClient client = clusters.connect(cluster);
     IntStream.range(0, 50).forEach(_ -> client.execute(Commands.increment("counter", 1)));
     String cursor = client.openFeed(ChangeFeed.Start.NOW).getCursor();
-    Conditions.waitUntil(
-        "the watermark",
-        () -> client.getWatermarks().stream().anyMatch(seen -> seen.commitIndex() >= 50));
 
     restartOnCopies(cluster, copies);
     RejoinClient other = clusters.connect(cluster);
@@ -143,7 +139,6 @@ class JavaClientTest {
         "move-slots", "--config=" + cluster.getConfig().getFile(), "--slots=3000-3999", "--to=1");
     RejoinClient client = clusters.connect(cluster);
     client.execute(Commands.set("{b}moved", "new"));
-    Conditions.waitUntil("the watermark", () -> !client.getWatermarks().isEmpty());
     RejoinClient restarted =
         clusters.closeLater(
             createBuilder(cluster)
