@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
-import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.client.ChangeFeed;
 import io.rejoindb.client.ClientBuilder;
 import io.rejoindb.client.Command;

@@ -70,7 +70,7 @@ public final class WatermarkPusher {
                 Reply.integer(state.getHistory().epoch()),
                 Reply.integer(index.value())));
     if (ownership != sentOwnership) {
-      fields.add(formatRanges(context.requests().listServedRanges()));
+      fields.add(formatRanges(CommittedState.listServedRanges(ownership)));
     }
     sentIndex = index;
     sentTimeline = timeline;

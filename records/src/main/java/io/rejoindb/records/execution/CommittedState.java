@@ -2,11 +2,13 @@ package io.rejoindb.records.execution;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.Timeline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,13 @@ public final class CommittedState {
   /** Returns null until the writer has started. A position that is read afterwards covers it. */
   public @Nullable SlotOwnership findOwnership() {
     return ownership;
+  }
+
+  /** Returns the confirmed ranges of a result of {@link #findOwnership}. */
+  public static List<SlotAssignment> listServedRanges(@Nullable SlotOwnership ownership) {
+    return ownership == null || ownership.needsConfirmation()
+        ? List.of()
+        : ownership.assignments().stream().filter(SlotAssignment::isOwned).toList();
   }
 
   void setInitialTimeline(Timeline initial) {

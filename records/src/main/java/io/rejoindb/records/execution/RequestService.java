@@ -3,7 +3,6 @@ package io.rejoindb.records.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotAssignment;
-import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
@@ -144,12 +143,9 @@ public final class RequestService {
   /** Returns the committed and confirmed ranges, or none unless this replica serves. */
   public List<SlotAssignment> listServedRanges() {
     ActiveSession current = activeSession;
-    SlotOwnership ownership = current == null ? null : current.context.committed().findOwnership();
-    if (current == null || ownership == null || ownership.needsConfirmation()) {
-      return List.of();
-    }
-
-    return ownership.assignments().stream().filter(SlotAssignment::isOwned).toList();
+    return current == null
+        ? List.of()
+        : CommittedState.listServedRanges(current.context.committed().findOwnership());
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */
