@@ -64,6 +64,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 ## Growth, feed and restore
 
 - [slot-moves](slot-moves.md): Moving slots between groups
+- [slot-ballots](slot-ballots.md): One ballot instead of claims and disputes
 - [growth](growth.md): Adding groups, slot maps and rebalancing
 - [change-feed](change-feed.md): The change feed
 - [latest-restore-point](latest-restore-point.md): What a restore takes by default, and backups in the simulator

@@ -270,3 +270,16 @@ By the change's author; no second reader has judged these yet. All are in `Rejoi
 | `followsMovedSlotsToAnUnknownGroupWithTheTokenOfAnAmbiguousAttempt` | The seeds learn of the move before the second call | That call may use another I/O thread, which loads its own slot map. |
 | `JavaClientTest` | It no longer waits for a watermark before the rollback | Stricter |
 | `SchedulingTest.massExpiryHasTwoBatchesUnappliedAtATime` | The bounds on two batches' bytes are 1.6 times as high | Each deletion also writes a row for [watch stamps](router-protocol.md#watch): two batches have 49,205 bytes. One or three still fail. |
+
+## Slot ballots
+
+These await a second reader. [slot-ballots](slot-ballots.md) gives the reasons.
+
+| Test | What changed |
+| --- | --- |
+| `SlotOwnerTest`, `ReturnedGroupTest`, `MutualClaimsTest`, `ReleasedClaimTest`, `StoredDisputeTest`, `DisputedRequestTest`, `StoredClaimsTest`, `AnnouncedGroupsTest`, `SlotActionsTest`, `SlotMoveTest` in `config` | Deleted with claims and disputes, their expected failures included. `BallotTest`, `RandomBallotsTest`, `SlotBallotTest` and `EarlierDisputeTest` replace them. |
+| `SlotRecoveryTest`, `FeedRecoveryTest` | A ballot follows each forced recovery, instead of a confirmation or a claim. A target that has lost its copy no longer gets it again: the source takes the slots back, and the handoff cursor is invalid. |
+| `SlotOperationsTest`, `RecoveryOperationsTest`, `RecoverySourceTest` | The cases for claims, the advice on disputes, and logs from before format 4 are deleted. Such a log now starts unconfirmed like any other. A lost group is rebuilt before its removal. |
+| `SlotMoveFaultsTest` | Two tests that send moves directly first run `assign-slots`. The refusal of an unchecked forced recovery, and of a claim, are gone with their code. |
+| `CorruptRecoverySourceTest`, `DonatedRecoverySourceTest`, `LastSurvivorTest`, `ServerProcessTest` | The forced recovery ends with its ballot, as the command does. |
+| The profile `SLOT_MOVES` | Ballots replace claims. 40% of the seeds lose entries instead of 25%. New invariant: only a forced group loses a slot without a release. Three mutants of claims are replaced by mutants of the ballot. |

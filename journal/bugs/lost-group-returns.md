@@ -19,3 +19,5 @@ A wait only after a long downtime needs a claim that waits as long, and still bl
 **Cost.** Disputed slots and commands without a key are unavailable. In a cluster that has had a claim, a forced recovery or a restore, a new leader holds requests until it has loaded its ownership.
 
 **Test.** `SlotOwnerTest.returningLostGroupServesOnlyItsUnclaimedSlotsAndKeepsAllRows`, `neitherOfTwoOwnersServesUntilTheAdministratorChoosesOne` and `administratorOverridesTheHintOfALostGroup`. `returningLostGroupServesNoClaimedSlotsBehindAPartition` is expected to fail.
+
+**Outcome.** [Ballots](../slot-ballots.md) have replaced claims, and the code and tests named above are deleted. No group is given up any more: it is rebuilt under its own id, and its old volumes cannot recover without their observers, which know the later history. `SlotBallotTest` in `acceptance` starts them alone and beside the others. A quorum that never stopped remains a limit.

@@ -19,3 +19,5 @@ Such a hint is also normal after a move whose source has stopped since, and the 
 
 **Tests.** `ReturnedGroupTest.newLeaderHoldsSlotsThatTheOtherOwnerHasReported`, `newLeaderServesSlotsWhoseDisputeEndedWithoutALeader` and `firstLeaderOfAReturnedClaimantAsksTheOtherOwnerBeforeItServes`.
 `returnedClaimantHoldsSlotsWhoseOtherOwnerHasNeverAnswered` is expected to fail.
+
+**Outcome.** [Ballots](../slot-ballots.md) have replaced claims, and the code and tests named above are deleted. No slot gets a second confirmed owner, so no leader has a dispute to remember. `RandomBallotsTest` checks that after every event.

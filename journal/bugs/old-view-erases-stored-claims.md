@@ -16,3 +16,5 @@ A leader on an earlier build gets no stored claims, so there the hint remains un
 **Limit.** Versions do not order two views across a rollback of the claimant if its leader met neither the earlier view nor stored claims. A replica that is paused for all that time can still relay the higher version. This was not reproduced on real processes; `StoredClaimsTest.viewFromBeforeARollbackDoesNotReplaceALaterClaim` is expected to fail.
 
 **Tests.** `StoredClaimsTest.viewFromBeforeTheClaimNeitherReplacesNorHidesIt` and `storesTheVersionOfTheLatestViewWithTheSameClaims`. `viewReplacesTheStoredClaimEvenWithALowerVersion` covers the rollback.
+
+**Outcome.** [Ballots](../slot-ballots.md) have replaced claims, and the code and tests named above are deleted. Gossip no longer decides who may serve.

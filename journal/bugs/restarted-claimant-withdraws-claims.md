@@ -13,3 +13,5 @@ A leader can repeat only the claims that it has read from its volume or received
 **Cost.** A claim that a rollback has lost is withdrawn up to 1 s after the replay.
 
 **Test.** `StoredClaimsTest.leaderKeepsTheClaimWhileItReplaysItsLog`. `replayingLeaderKeepsAClaimThatItHasNotReceived` is expected to fail.
+
+**Outcome.** [Ballots](../slot-ballots.md) have replaced claims, and the code and tests named above are deleted. Gossip no longer decides who may serve.

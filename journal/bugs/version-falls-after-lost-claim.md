@@ -16,3 +16,5 @@ The [stored claims](lost-group-returns-after-gossip-restart.md) do not help: the
 **Cost.** One entry, and a gap in the versions, for each leader during a dispute.
 
 **Tests.** `ReturnedGroupTest.versionsOfAReturnedGroupExceedThoseOfAClaimThatIsLostLater` and `versionsOfAReturnedGroupExceedThoseOfALostClaimThatItKnewOnlyFromAHint`. `versionsOfAReturnedGroupExceedThoseOfAClaimThatItNeverSaw` is expected to fail.
+
+**Outcome.** [Ballots](../slot-ballots.md) have replaced claims, and the code and tests named above are deleted. Every log stores the version floor before any group serves above it. See `SlotRecoveryTest.versionsExceedThoseOfALostOwnerThatAloneHadItsAssignment` and `RandomBallotsTest`.

@@ -270,6 +270,11 @@ class SlotRecoveryTest {
     source.startMove(SLOTS, target);
 
     cluster.runFor(Duration.ofSeconds(2));
+    assertThat(source.call("GET {t}")).isEqualTo("old");
+
+    source.replica.releaseSyncs();
+    source.replica.heldSyncs = new ArrayList<>();
+    cluster.runFor(Duration.ofSeconds(2));
     assertThat(source.getOwnership().getOwnedSlots().intersects(SLOTS)).isFalse();
     assertThat(target.getOwnership().getOwnedSlots().isEmpty()).isTrue();
 

@@ -36,7 +36,7 @@ public final class RemoveGroupCommand implements Callable<Integer> {
         GroupRemover.removeGroup(client, group, report.createPoller(MoveOptions.LEADER_TIMEOUT));
     report.printReport(
         new Result(group, names),
-        "Removed group %s. Copy %s to every machine, and stop %s."
+        "Removed group %s. Copy %s to every machine, run assign-slots, and stop %s."
             .formatted(
                 group, client.getConfig().getGroupChangesFile(), StatusText.formatNames(names)));
     return 0;

@@ -146,10 +146,9 @@ final class Exporter implements CopyStream.Listener {
     }
     if (lagNanos <= lagLimitNanos) {
       isFreezeRequested = true;
-      freezeSlots(
-          context.writer.openQueue(),
-          move,
-          new SlotExpiryScan(context.writer.getKeyspace(), move.slots()));
+      SlotMove exporting = move;
+      // Released slots are unavailable until the observers answer, so those must be running.
+      context.writer.syncCommitPosition(() -> freezeSlots(context.writer.openQueue(), exporting, new SlotExpiryScan(context.writer.getKeyspace(), exporting.slots())));
     } else {
       raiseLagLimit(Math.clamp(1 + 0.05 * (double) lagNanos / RAISE_INTERVAL_NANOS, 1.05, 2));
     }

@@ -1,0 +1,64 @@
+# One ballot instead of claims and disputes
+
+## Problem
+
+After `force-recover`, a group surveyed the others by itself, and `claim-slots --lost-group` let the operator skip one. A skipped group could return, so a slot could have two owners.
+Gossip, five metadata rows, a file on every volume and five fields packed into the epoch then tried to find, hold and resolve such disputes. Each of about 40 entries in `bugs/`
+added a special case, and five stayed open. All had one cause: a group that had not answered was assumed to be dead.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More cases in the old design | [Cannot be complete](bugs/lost-group-returns.md): a skipped group's bytes equal those of a group that must serve. |
+| A directory group that stores the owners | Not built. Off the start-up path it stops no returned group. On it, the whole site depends on one group, whose own forced recovery needs a survey again. |
+| **Never skip a group.** Rebuild a lost one under its own id, and assign the slots by a ballot in all groups | Chosen. The old volumes are then just an ancestor history, which the consensus layer refuses anyway. |
+
+## Safety argument
+
+Terms: a group is *confirmed* if its history is the initial or a restored one, or has committed an assignment. Only confirmed groups serve.
+
+Assumptions:
+
+1. A group has one history that commits, and a state that it has synced at its observers is lost only by a forced recovery. This fails if the operator forces a group whose quorum still runs behind a partition.
+2. A confirmed group with an assignment is among those that the coordinator's file names, or else that file is current.
+
+**No slot has two confirmed owners.** A confirmed group gains a slot in two ways.
+
+- *By a move.* The source has committed and synced its release first. If the source is forced afterwards, it is unconfirmed. An assignment ends every move of its group, and a target refuses an import
+  with an earlier ballot's number, so no delayed message revives one.
+- *By an assignment of ballot n.* Every group answered `LOCK`, and then `VERIFY`, in one history and with the lock of n. So between those phases all were locked at once. A locked group neither releases nor acquires,
+  so the reports are a consistent cut. The function gives no slot of a confirmed group to another, and each slot to one group, so any subset of the assignments keeps the claim.
+  Groups that have theirs move only their own slots. Any other ballot that assigns anything must lock every group. If it does so later, each group has either taken n's assignment, and reports it, or rejects it from then on.
+  If it did so earlier, n's locks reject its assignments. A forced group forgets its lock, but the assignment names the history.
+
+**Every group that can own slots takes part.** A ballot's locks carry its list, so all logs have an added group before any assignment. A source exports only to a group in its list. A group leaves the list only in an
+assignment that gives it nothing. A confirmed group was locked by every ballot since its first, so its list is complete. An unconfirmed group's list can only add groups.
+
+**No write is lost outside the forced groups.** A confirmed owner keeps its rows. A source keeps released rows until the target has synced its acquisition, or until a ballot has chosen a copy with at least their epoch.
+
+**Versions rise.** `VERIFY` stores the floor in every log before any assignment. It exceeds all reported versions and floors by 2^40 to 2^41. A lost owner's versions started at a floor, or at a version that it had imported from a
+group that reports or had a floor, or in the range of its history, which its successor's range follows.
+
+## What the first design got wrong
+
+| Draft | Counterexample | Change |
+| --- | --- | --- |
+| One round of locks | A coordinator locks X and pauses. X is forced, and a ballot with a *lower* number confirms it, which X can accept because it has forgotten the lock. Y releases a slot to X. The first coordinator resumes, locks Y, finds no owner in X's old report, and gives Y its released rows back. | The `VERIFY` phase. `BallotTest.coordinatorNoticesThatAForcedRecoveryHasErasedItsLock` |
+| The floor travels with the assignment | Only X gets it, serves above it and is lost. No log has the floor. | It travels with `VERIFY`, and so does the list. |
+| The copy with the highest epoch wins | A complete import has a higher epoch than its source, which may have thawed and served since. | An import counts only if the source's log lacks the freeze. An unconfirmed source therefore keeps its export under the lock. |
+| A move's epoch is one above that of its slots | An aborted move of several slots outranks a later move of one. | It is one above all epochs of the source. |
+| Sync only after the release | A stopped observer group, which is neither source nor target, makes the released slots unavailable. | The source also syncs before it freezes. |
+| Set the losing copies aside as files | A new file format, for rows that are an ancestor of the winner's or whose loss `force-recover` has accepted | They are deleted. Only the disputes of release 0.2.0 need the operator's choice. |
+| The floor starts the next range of versions | 128 ballots would pass 2^53. | A gap, which allows about 5,000. |
+| An assignment lists ranges and their new owners | Scattered slots exceed the HTTP limit of 16 KiB. | A bitmap of 2 KiB. A group forgets the slots that it loses, and redirects by gossip. |
+
+## Costs
+
+- A recovered group waits for every other group, where `--lost-group` could skip one. The remedy is one `force-recover --empty` of that group.
+- A cluster of one group needs the ballot too. One rule was worth more than the exception, which [had been wrong](bugs/grown-cluster-skips-confirmation.md) for a cluster that had grown.
+- A ballot aborts undecided moves, and an interrupted one leaves the groups locked until `assign-slots`.
+- A move waits for three syncs at observers, one of them while its slots are unavailable.
+- A source keeps only 16 aborts. If it has aborted more while the target was unreachable, and is then forced, the target's older import can win. That loses writes of the forced group only.
+
+## Checks
