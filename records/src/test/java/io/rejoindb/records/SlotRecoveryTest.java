@@ -63,6 +63,20 @@ class SlotRecoveryTest {
   }
 
   @Test
+  void leaderReportsNoOwnershipBeforeItHasAppliedTheStartOfItsHistory() {
+    source.replica.history = source.replica.history.createSuccessor(HistoryId.draw(cluster.random));
+    source.replica.isApplyHeld = true;
+    source.replica.restartSession();
+    assertThat(source.getOwnership().needsConfirmation()).isFalse();
+    assertThat(source.mover.hasCurrentOwnership(source.replica.service.findSession())).isFalse();
+
+    source.replica.releaseAll();
+
+    assertThat(source.getOwnership().needsConfirmation()).isTrue();
+    assertThat(source.mover.hasCurrentOwnership(source.replica.service.findSession())).isTrue();
+  }
+
+  @Test
   void ballotCancelsAReleaseThatTheTargetHasNotSeen() {
     cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
     source.forceRecover(source.replica.log.size() - 1);

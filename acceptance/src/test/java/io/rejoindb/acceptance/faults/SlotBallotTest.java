@@ -1,5 +1,22 @@
 package io.rejoindb.acceptance.faults;
 
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.client.Commands;
 

@@ -1,5 +1,18 @@
 package io.rejoindb.acceptance.upgrade;
 
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.client.Commands;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -27,12 +27,11 @@ public final class GroupRemover {
   public static List<MemberName> removeGroup(AdminClient client, GroupId group, Poller poller)
       throws IOException {
     ClusterConfig config = client.getConfig();
-    boolean isPending =
-        BootstrapFile.findPendingBatch(config)
-            .filter(batch -> batch.getGroups().contains(group))
-            .isPresent();
+    OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, config.getLayout().getGroups());
+    boolean isPending = BootstrapFile.findPendingBatch(config).filter(batch -> batch.getGroups().contains(group)).isPresent()
+        && survey.getGroups().stream().noneMatch(other -> survey.getOwnership(other).ballotState().groups().contains(group));
     List<MemberName> names = listProcesses(client.observeGroup(group));
-    checkGroupIsEmpty(OwnershipSurvey.surveyGroups(client, List.of(group)), group);
+    checkGroupIsEmpty(survey, group);
     // The removal from the logs cannot be undone.
     TextFiles.checkReplaceable(config.getGroupChangesFile());
     // No ballot has added a group that is yet to be created.

@@ -1,5 +1,6 @@
 package io.rejoindb.admin.operation;
 
+import io.rejoindb.config.SlotOwnership;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -75,8 +76,7 @@ public final class GroupUpdater {
             .flatMap(leader -> leader.observation().findConfiguration().stream())
             .anyMatch(configuration -> !GroupFormat.LATEST.equals(configuration.activeFormat()));
     List<GroupId> unconfirmedGroups =
-        recoveredGroups.stream()
-            .filter(group -> !client.getGroupStatus(group).available())
+        recoveredGroups.stream().filter(group -> client.observeGroup(group).findCurrentOwnership().map(SlotOwnership::needsConfirmation).orElse(true))
             .toList();
     if (!isUpgrading) {
       new GroupUpdater(client, Mode.INITIALIZE).updateGroups(unconfirmedGroups, poller);

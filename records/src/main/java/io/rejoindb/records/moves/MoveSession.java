@@ -38,7 +38,10 @@ final class MoveSession {
    */
   private @Nullable UUID droppedMoveId;
 
-  MoveSession(GroupId group, MovePort port, WriterHandle writer) {
+  /** Until then, the applied ownership of a new history is that of its ancestor. Any thread may read it. */
+volatile boolean hasAppliedHistory;
+
+MoveSession(GroupId group, MovePort port, WriterHandle writer) {
     context = new MoveContext(group, port, writer, this::updateDrivers);
     ballotParticipant = new BallotParticipant(context);
   }
@@ -48,10 +51,9 @@ final class MoveSession {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     if (keyspace.startsHistory()) {
       BallotParticipant.startHistory(keyspace, context.writer.getSession().history());
-      context.writer.openQueue().addTask(_ -> context.runAfterCommit(() -> {}));
-    } else {
-      updateDrivers();
-    }
+      context.commitStep(_ -> true, _ -> context.writer.runAfterApply(context.getCommittedIndex(), () -> hasAppliedHistory = true));
+    } else { hasAppliedHistory = true;
+updateDrivers(); }
   }
 
   /** Any thread may call it. */
