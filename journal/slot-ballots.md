@@ -25,7 +25,7 @@ Assumptions:
 
 **No slot has two confirmed owners.** A confirmed group gains a slot in two ways.
 
-- *By a move.* The source has committed and synced its release first. If the source is forced afterwards, it is unconfirmed. An assignment ends every move of its group, and a target refuses an import
+- *By a move.* The source has committed and synced its release first. If the source is forced afterwards, it is unconfirmed. An assignment ends every import and undecided export of its group, and a target refuses an import
   with an earlier ballot's number, so no delayed message revives one.
 - *By an assignment of ballot n.* Every group answered `LOCK`, and then `VERIFY`, in one history and with the lock of n. So between those phases all were locked at once. A locked group neither releases nor acquires,
   so the reports are a consistent cut. The function gives no slot of a confirmed group to another, and each slot to one group, so any subset of the assignments keeps the claim.
@@ -49,6 +49,8 @@ group that reports or had a floor, or in the range of its history, which its suc
 | The copy with the highest epoch wins | A complete import has a higher epoch than its source, which may have thawed and served since. | An import counts only if the source's log lacks the freeze. An unconfirmed source therefore keeps its export under the lock. |
 | A move's epoch is one above that of its slots | An aborted move of several slots outranks a later move of one. | It is one above all epochs of the source. |
 | Sync only after the release | A stopped observer group, which is neither source nor target, makes the released slots unavailable. | The source also syncs before it freezes. |
+| An assignment ends all moves | Found by `RandomBallotsTest`: only the source gets it and deletes its released rows, and the target is then forced. | The source of a move in transit keeps it, and waits for the target's answer as usual. |
+| `force-recover` skips the ballot if `status` shows no unconfirmed group | Found by `CorruptRecoverySourceTest`: a new leader showed its ancestor's ownership until its first entry was applied. | It reports none until then. |
 | Set the losing copies aside as files | A new file format, for rows that are an ancestor of the winner's or whose loss `force-recover` has accepted | They are deleted. Only the disputes of release 0.2.0 need the operator's choice. |
 | The floor starts the next range of versions | 128 ballots would pass 2^53. | A gap, which allows about 5,000. |
 | An assignment lists ranges and their new owners | Scattered slots exceed the HTTP limit of 16 KiB. | A bitmap of 2 KiB. A group forgets the slots that it loses, and redirects by gossip. |

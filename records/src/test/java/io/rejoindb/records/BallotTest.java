@@ -55,12 +55,25 @@ class BallotTest {
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(second.getOwnership().getOwnedSlots().isEmpty()).isTrue();
 
-    // The next ballot finds a source without the move.
+    
     cluster.deliverRequest(coordinator, first);
     cluster.finishBallot(startBallot(Phase.ASSIGN));
 
     assertThat(second.call("GET {t}")).isEqualTo("old");
     assertThat(second.getOwnership().getHighestEpoch(SLOTS).isAssigned()).isFalse();
+  }
+
+  @Test
+  void sourceKeepsItsRowsUntilTheTargetHasTakenItsAssignment() {
+    cluster.startMoveAndHold(SLOTS, MoveRequest.Acquire.class::isInstance);
+    cluster.deliverRequest(startBallot(Phase.ASSIGN), first);
+    cluster.isHeld = _ -> false;
+    cluster.runFor(Duration.ofSeconds(2));
+
+    second.rebuildEmpty();
+    cluster.assignSlots();
+
+    assertThat(first.call("GET {t}")).isEqualTo("old");
   }
 
   @Test

@@ -227,12 +227,11 @@ class RandomBallotsTest {
             .intersects(SteppedCluster.getSlotOfTag(tag))) {
           continue;
         }
-        List<String> replies =
-            group
-                .replica
-                .start("GET " + tag, "SET %s %06d".formatted(tag, ++lastValue), "RJ.VERSION " + tag)
-                .getReplies();
-        if (replies.size() == 3 && replies.get(1).equals("OK") && replies.get(2).matches("\\d+")) {
+        SteppedConnection connection = group.replica.start("GET " + tag, "SET %s %06d".formatted(tag, ++lastValue), "RJ.VERSION " + tag);
+        // A write that a freeze holds would otherwise overwrite later ones.
+        cluster.runUntil(() -> connection.getReplies().size() == 3);
+        List<String> replies = connection.getReplies();
+        if ( replies.get(1).equals("OK") && replies.get(2).matches("\\d+")) {
           long value = replies.getFirst().matches("\\d+") ? Long.parseLong(replies.getFirst()) : 0;
           assertThat(value)
               .as("the value of %s", tag)

@@ -319,6 +319,7 @@ class SlotMoveTest {
 
   @Test
   void refusalsChangeNothing() {
+List<SlotOwnership> initial = cluster.groups.stream().map(Group::getOwnership).toList();
     target.availableBytes = 1L << 30;
     assertRefused(source.startMove(SLOTS, target), "has 1024 MiB of free space");
     assertRefused(source.startMove(SLOTS, source), "a target other than group 0");
@@ -326,7 +327,7 @@ class SlotMoveTest {
     assertRefused(
         cluster.awaitResult(callback -> source.mover.startMove(SLOTS, new GroupId(7), callback)),
         "group 7 was removed, or its add-groups has not finished");
-    assertThat(cluster.groups).allMatch(group -> group.getOwnership().revision() == 0);
+    assertThat(cluster.groups).map(Group::getOwnership).isEqualTo(initial);
 
     target.availableBytes = 1L << 40;
     UUID moveId = startMoveAndHold(MoveRequest.Copy.class::isInstance);

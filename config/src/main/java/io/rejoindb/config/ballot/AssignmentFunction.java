@@ -70,7 +70,7 @@ public final class AssignmentFunction {
             .thenComparing(Copy::group);
     Map<GroupId, BitSet> slotsByGroup = new HashMap<>();
     Map<GroupId, BitSet> conflicts = new HashMap<>();
-    Set<UUID> completedImports = new HashSet<>();
+    Set<UUID> completedMoves = new HashSet<>();
     BitSet emptySlots = new BitSet();
     GroupId defaultOwner =
         reports.keySet().stream()
@@ -91,7 +91,7 @@ public final class AssignmentFunction {
       Copy chosen = Collections.max(copies, order);
       addSlot(slotsByGroup, chosen.group, slot);
       if (chosen.kind == Kind.IN_TRANSIT) {
-        completedImports.add(requireNonNull(chosen.move).id());
+        completedMoves.add(requireNonNull(chosen.move).id());
       }
       for (Copy copy : copies) {
         if (!copy.equals(chosen)
@@ -103,7 +103,7 @@ public final class AssignmentFunction {
     }
     return new AssignmentPlan(
         toSlotSets(slotsByGroup),
-        completedImports,
+        completedMoves,
         SlotSet.ofBits(emptySlots),
         toSlotSets(conflicts));
   }

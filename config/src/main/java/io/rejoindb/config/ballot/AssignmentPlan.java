@@ -10,7 +10,7 @@ import java.util.UUID;
  * The result of the {@link AssignmentFunction}.
  *
  * @param slotsByGroup each slot is in exactly one of these sets
- * @param completedImports the ids of the moves that end as they would have without the ballot
+ * @param completedMoves the ids of the moves that end as they would have without the ballot
  * @param emptySlots those of which no group has a complete copy
  * @param conflicts the copies that the plan deletes, although they may have writes that the new
  *     owner lacks and that no forced recovery has given up. Only the claims of builds before format
@@ -18,7 +18,7 @@ import java.util.UUID;
  */
 public record AssignmentPlan(
     SortedMap<GroupId, SlotSet> slotsByGroup,
-    Set<UUID> completedImports,
+    Set<UUID> completedMoves,
     SlotSet emptySlots,
     SortedMap<GroupId, SlotSet> conflicts) {
   public SlotSet getSlots(GroupId group) {

@@ -177,14 +177,14 @@ public final class BallotCoordinator {
   private BallotRequest createAssignment(
       GroupId group, AssignmentPlan plan, GroupList remainingGroups) {
     GroupReport report = requireNonNull(reports.get(group));
-    List<UUID> completedImports =
+    List<UUID> completedMoves =
         report.ownership().moves().stream()
-            .filter(SlotMove::isImport)
+            
             .map(SlotMove::id)
-            .filter(plan.completedImports()::contains)
+            .filter(plan.completedMoves()::contains)
             .toList();
     return new BallotRequest.Assign(
-        ballot, report.history(), remainingGroups, plan.getSlots(group).toBits(), completedImports);
+        ballot, report.history(), remainingGroups, plan.getSlots(group).toBits(), completedMoves);
   }
 
   /** A restore keeps the epochs but not the lock, and earlier formats have epochs of any size. */

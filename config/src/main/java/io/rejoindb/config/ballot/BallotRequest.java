@@ -31,28 +31,28 @@ public sealed interface BallotRequest {
    * history}.
    *
    * @param ownedSlots all slots that the group owns afterwards; a bitmap has a bounded size
-   * @param completedImports those whose slots the group acquires as their move would have
+   * @param completedMoves the target of each acquires its slots now, and the source goes on with it
    */
   record Assign(
       SlotBallot ballot,
       HistoryId history,
       GroupList groups,
       BitSet ownedSlots,
-      List<UUID> completedImports)
+      List<UUID> completedMoves)
       implements BallotRequest {
     public Assign {
       requireNonNull(ballot, "ballot is missing");
       requireNonNull(history, "history is missing");
       requireNonNull(groups, "groups is missing");
       ownedSlots = SlotSet.ofBits(requireNonNull(ownedSlots, "owned_slots is missing")).toBits();
-      completedImports =
-          List.copyOf(requireNonNull(completedImports, "completed_imports is missing"));
+      completedMoves =
+          List.copyOf(requireNonNull(completedMoves, "completed_moves is missing"));
     }
 
     @Override
     public String toString() {
-      return "Assign[%s, history=%s, %s, ownedSlots=%s, completedImports=%s]"
-          .formatted(ballot, history, groups, SlotSet.ofBits(ownedSlots), completedImports);
+      return "Assign[%s, history=%s, %s, ownedSlots=%s, completedMoves=%s]"
+          .formatted(ballot, history, groups, SlotSet.ofBits(ownedSlots), completedMoves);
     }
   }
 }

@@ -186,7 +186,7 @@ final class BallotParticipant {
         && assign.history().equals(context.getHistory());
   }
 
-  /** Ends every move: the group takes its rows, or deletes them. */
+  /** Ends the moves: the group takes their rows, or deletes them. */
   private void applyAssignment(
       KeyspaceWriter keyspace, BallotRequest.Assign assign, long addedKeyCount) {
     SlotOwnership previous = keyspace.getOwnership();
@@ -194,14 +194,18 @@ final class BallotParticipant {
     SlotSet lostSlots = previous.getOwnedSlots().subtract(slots);
     SlotSet assignedSlots = slots.subtract(previous.getConfirmedSlots());
     for (SlotMove move : previous.moves()) {
+      boolean isCompleted = assign.completedMoves().contains(move.id());
+      if (isCompleted && !move.isImport()) {
+        // The target may be forced before it has its assignment, so the rows stay until it answers.
+        continue;
+      }
       if (move.isUndecided()) {
         abortExport(move);
       } else if (move.hasCompleteRows()) {
         SlotTransfers.removeMove(keyspace, move);
         dropSlots(keyspace, move.slots().subtract(slots));
       }
-      if (assign.completedImports().contains(move.id())) {
-        SlotSet acquiredSlots = move.slots().intersect(slots);
+      if (isCompleted) { SlotSet acquiredSlots = move.slots().intersect(slots);
         SlotTransfers.acquireSlots(context, keyspace, acquiredSlots, move.epoch(), 0);
         assignedSlots = assignedSlots.subtract(acquiredSlots);
       }
