@@ -55,7 +55,6 @@ class BallotTest {
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(second.getOwnership().getOwnedSlots().isEmpty()).isTrue();
 
-    
     cluster.deliverRequest(coordinator, first);
     cluster.finishBallot(startBallot(Phase.ASSIGN));
 

@@ -183,14 +183,15 @@ class RandomBallotsTest {
           random.nextInt(5) == 0
               ? log.size()
               : Math.min(log.size(), random.nextInt(1 << random.nextInt(1, 7)));
-      group.forceRecover(log.subList(0, log.size() - lostCount));
       cluster.groups.forEach(each -> each.replica.runUntilIdle());
+      SlotOwnership lostOwnership = group.getOwnership();
+      group.forceRecover(log.subList(0, log.size() - lostCount));
       List<Group> survivors =
           cluster.groups.stream().filter(each -> !each.getOwnership().needsConfirmation()).toList();
       for (String tag : TAGS) {
         long survivingValue =
             survivors.stream()
-                .mapToLong(survivor -> readRetainedValue(survivor, tag))
+                .mapToLong(survivor -> readRetainedValue(survivor, tag, lostOwnership))
                 .max()
                 .orElse(0);
         minValues.computeIfPresent(tag, (_, value) -> Math.min(value, survivingValue));
@@ -204,13 +205,18 @@ class RandomBallotsTest {
       }
     }
 
-    /** Returns the value in the rows that {@code group} owns or has released, or 0. */
-    private static long readRetainedValue(Group group, String tag) {
+    /**
+     * Returns the value in the rows that {@code group} owns or has released and the forced group
+     * had not acquired, or 0.
+     */
+    private static long readRetainedValue(Group group, String tag, SlotOwnership lostOwnership) {
       SlotOwnership own = group.getOwnership();
       SlotSet slots = SteppedCluster.getSlotOfTag(tag);
       if (!own.getOwnedSlots().intersects(slots)
           && own.listMoves(slots).stream()
-              .noneMatch(move -> move.step() == SlotMove.Step.RELEASED)) {
+              .noneMatch(move ->
+                  move.step() == SlotMove.Step.RELEASED
+                      && move.epoch().isAfter(lostOwnership.getHighestEpoch(slots)))) {
         return 0;
       }
       byte[] row = group.replica.store.getRows().get(RowKeys.forRecord(tag.getBytes(US_ASCII)));
@@ -227,11 +233,13 @@ class RandomBallotsTest {
             .intersects(SteppedCluster.getSlotOfTag(tag))) {
           continue;
         }
-        SteppedConnection connection = group.replica.start("GET " + tag, "SET %s %06d".formatted(tag, ++lastValue), "RJ.VERSION " + tag);
+        SteppedConnection connection =
+            group.replica.start(
+                "GET " + tag, "SET %s %06d".formatted(tag, ++lastValue), "RJ.VERSION " + tag);
         // A write that a freeze holds would otherwise overwrite later ones.
         cluster.runUntil(() -> connection.getReplies().size() == 3);
         List<String> replies = connection.getReplies();
-        if ( replies.get(1).equals("OK") && replies.get(2).matches("\\d+")) {
+        if (replies.get(1).equals("OK") && replies.get(2).matches("\\d+")) {
           long value = replies.getFirst().matches("\\d+") ? Long.parseLong(replies.getFirst()) : 0;
           assertThat(value)
               .as("the value of %s", tag)

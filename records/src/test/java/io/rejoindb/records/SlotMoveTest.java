@@ -319,7 +319,7 @@ class SlotMoveTest {
 
   @Test
   void refusalsChangeNothing() {
-List<SlotOwnership> initial = cluster.groups.stream().map(Group::getOwnership).toList();
+    List<SlotOwnership> initial = cluster.groups.stream().map(Group::getOwnership).toList();
     target.availableBytes = 1L << 30;
     assertRefused(source.startMove(SLOTS, target), "has 1024 MiB of free space");
     assertRefused(source.startMove(SLOTS, source), "a target other than group 0");

@@ -1,7 +1,11 @@
 package io.rejoindb.acceptance.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.admin.status.GroupStatus;
+import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
@@ -16,9 +20,6 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.rejoindb.acceptance.fixture.Cli;
-import io.rejoindb.client.Commands;
 
 /** Groups that are lost after slots have moved in and out of them. */
 class SlotBallotTest {
@@ -53,9 +54,18 @@ class SlotBallotTest {
     cluster.start(lostMembers);
     cluster.waitUntilVolumesOpen();
 
-    Cli.Result firstRun = Cli.run("force-recover", "--config", cluster.getConfig().getFile(), "--group=1", "--empty", "--accept-data-loss", "--timeout=20s");
+    Cli.Result firstRun =
+        Cli.run(
+            "force-recover",
+            "--config",
+            cluster.getConfig().getFile(),
+            "--group=1",
+            "--empty",
+            "--accept-data-loss",
+            "--timeout=20s");
     assertThat(firstRun.errorOutput()).contains("holds all requests", "group 2 has no leader");
-    assertThat(cluster.waitUntil(LOST_GROUP, GroupStatus::hasLeader).advice()).contains("force-recover", "assign-slots");
+    assertThat(cluster.waitUntil(LOST_GROUP, GroupStatus::hasLeader).advice())
+        .contains("force-recover", "assign-slots");
     assertThat(runCommand("force-recover", "--group=2", "--empty", "--accept-data-loss"))
         .contains("Slots 3300 are EMPTY", "Slots 7365 belong to other groups");
 
@@ -70,14 +80,17 @@ class SlotBallotTest {
     cluster.killAll();
     exchangeVolumes(volumes);
     cluster.start(members);
-    cluster.waitUntil(LOST_GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
+    cluster.waitUntil(
+        LOST_GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
     cluster.start(LAYOUT.getProcesses(List.of(new GroupId(0), new GroupId(2))));
-    cluster.waitUntil(LOST_GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK);
+    cluster.waitUntil(
+        LOST_GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK);
     assertThat(members).noneMatch(name -> cluster.getProcess(name).hasLoggedEvent("PROVEN"));
     assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(11);
 
     // Even a mistaken forced recovery from them takes no slot back.
-    assertThat(runCommand("force-recover", "--group=1", "--accept-data-loss")).contains("Group 1 owns no slots");
+    assertThat(runCommand("force-recover", "--group=1", "--accept-data-loss"))
+        .contains("Group 1 owns no slots");
     assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(12);
     runCommand("remove-group", "--group=1");
     cluster.applyGroupChanges();
@@ -94,6 +107,8 @@ class SlotBallotTest {
   }
 
   private String runCommand(String... arguments) throws Exception {
-    return Cli.assertSucceeds(Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfig().getFile())).toArray());
+    return Cli.assertSucceeds(
+        Stream.concat(Stream.of(arguments), Stream.of("--config", cluster.getConfig().getFile()))
+            .toArray());
   }
 }

@@ -1,6 +1,11 @@
 package io.rejoindb.acceptance.upgrade;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
@@ -12,12 +17,11 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.rejoindb.acceptance.fixture.Cli;
-import io.rejoindb.client.Commands;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Volumes on which the latest release has left a slot with two owners, each with a write of its own. */
+/**
+ * Volumes on which the latest release has left a slot with two owners, each with a write of its
+ * own.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 class EarlierDisputeTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 0);
@@ -34,15 +38,26 @@ class EarlierDisputeTest {
 
   @ParameterizedTest
   @CsvSource({"0, claimed", "1, original"})
-  void bothCopiesSurviveUntilTheOperatorDiscardsOne(int discardingGroup, String expectedValue) throws Exception {
+  void bothCopiesSurviveUntilTheOperatorDiscardsOne(int discardingGroup, String expectedValue)
+      throws Exception {
     Path previousLauncher = Installation.getLauncherOf(Installation.PREVIOUS_VARIABLE);
     Installation installation = new Installation(clusters.createDirectory(), previousLauncher);
-    cluster = clusters.start(clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER, installation.getLauncher()));
+    cluster =
+        clusters.start(
+            clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER, installation.getLauncher()));
     Path configFile = cluster.getConfig().getFile();
     clusters.connect(cluster).execute(Commands.set(DISPUTED_KEY, "original"));
     clusters.connect(cluster).execute(Commands.set(OTHER_KEY, "kept"));
     cluster.kill(LAYOUT.getMembers(RETURNED_GROUP));
-    try (Cli claim = new Cli(installation.getLauncher(), "claim-slots", "--config", configFile, "--group=1", "--orphaned-slots=3300", "--lost-group=0")) {
+    try (Cli claim =
+        new Cli(
+            installation.getLauncher(),
+            "claim-slots",
+            "--config",
+            configFile,
+            "--group=1",
+            "--orphaned-slots=3300",
+            "--lost-group=0")) {
       Cli.Result result = claim.waitForExit();
       assertThat(result.exitCode()).as(result.toString()).isZero();
     }
@@ -56,13 +71,20 @@ class EarlierDisputeTest {
     installation.selectThisBuild();
     cluster.startAll();
 
-    cluster.waitUntil(RETURNED_GROUP, status -> status.advice().contains("finalize-upgrade, and: rejoindb assign-slots"));
-    assertThat(Cli.run("finalize-upgrade", "--config", configFile).errorOutput()).contains("group 0 has a copy of slots 3300", "--discard-copy");
+    cluster.waitUntil(
+        RETURNED_GROUP,
+        status -> status.advice().contains("finalize-upgrade, and: rejoindb assign-slots"));
+    assertThat(Cli.run("finalize-upgrade", "--config", configFile).errorOutput())
+        .contains("group 0 has a copy of slots 3300", "--discard-copy");
     Cli.assertSucceeds("assign-slots", "--config", configFile, "--discard-copy", discardingGroup);
 
     RejoinClient client = clusters.connect(cluster);
-    assertThat(client.execute(Commands.get(DISPUTED_KEY)).orElseThrow()).asString(UTF_8).isEqualTo(expectedValue);
-    assertThat(client.execute(Commands.get(OTHER_KEY)).orElseThrow()).asString(UTF_8).isEqualTo("kept");
+    assertThat(client.execute(Commands.get(DISPUTED_KEY)).orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo(expectedValue);
+    assertThat(client.execute(Commands.get(OTHER_KEY)).orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo("kept");
     cluster.waitUntilHealthy();
     Cli.assertSucceeds("verify", "--config", configFile);
   }

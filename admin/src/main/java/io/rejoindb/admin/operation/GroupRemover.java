@@ -28,8 +28,13 @@ public final class GroupRemover {
       throws IOException {
     ClusterConfig config = client.getConfig();
     OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, config.getLayout().getGroups());
-    boolean isPending = BootstrapFile.findPendingBatch(config).filter(batch -> batch.getGroups().contains(group)).isPresent()
-        && survey.getGroups().stream().noneMatch(other -> survey.getOwnership(other).ballotState().groups().contains(group));
+    boolean isPending =
+        BootstrapFile.findPendingBatch(config)
+                .filter(batch -> batch.getGroups().contains(group))
+                .isPresent()
+            && survey.getGroups().stream()
+                .noneMatch(
+                    other -> survey.getOwnership(other).ballotState().groups().contains(group));
     List<MemberName> names = listProcesses(client.observeGroup(group));
     checkGroupIsEmpty(survey, group);
     // The removal from the logs cannot be undone.

@@ -1,6 +1,5 @@
 package io.rejoindb.admin.operation;
 
-import io.rejoindb.config.SlotOwnership;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.Settings;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogPosition;
@@ -76,7 +76,13 @@ public final class GroupUpdater {
             .flatMap(leader -> leader.observation().findConfiguration().stream())
             .anyMatch(configuration -> !GroupFormat.LATEST.equals(configuration.activeFormat()));
     List<GroupId> unconfirmedGroups =
-        recoveredGroups.stream().filter(group -> client.observeGroup(group).findCurrentOwnership().map(SlotOwnership::needsConfirmation).orElse(true))
+        recoveredGroups.stream()
+            .filter(group ->
+                client
+                    .observeGroup(group)
+                    .findCurrentOwnership()
+                    .map(SlotOwnership::needsConfirmation)
+                    .orElse(true))
             .toList();
     if (!isUpgrading) {
       new GroupUpdater(client, Mode.INITIALIZE).updateGroups(unconfirmedGroups, poller);

@@ -179,7 +179,6 @@ public final class BallotCoordinator {
     GroupReport report = requireNonNull(reports.get(group));
     List<UUID> completedMoves =
         report.ownership().moves().stream()
-            
             .map(SlotMove::id)
             .filter(plan.completedMoves()::contains)
             .toList();

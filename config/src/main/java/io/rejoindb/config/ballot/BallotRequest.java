@@ -45,8 +45,7 @@ public sealed interface BallotRequest {
       requireNonNull(history, "history is missing");
       requireNonNull(groups, "groups is missing");
       ownedSlots = SlotSet.ofBits(requireNonNull(ownedSlots, "owned_slots is missing")).toBits();
-      completedMoves =
-          List.copyOf(requireNonNull(completedMoves, "completed_moves is missing"));
+      completedMoves = List.copyOf(requireNonNull(completedMoves, "completed_moves is missing"));
     }
 
     @Override

@@ -43,7 +43,7 @@ public final class WatermarkPusher {
   public static Reply formatRanges(List<SlotAssignment> ranges) {
     return Reply.bulk(
         ranges.stream()
-            .map(range -> range.slots() + ":" + range.epoch())
+            .map(range -> range.slots() + ":" + range.epoch().toLong())
             .collect(Collectors.joining(",")));
   }
 

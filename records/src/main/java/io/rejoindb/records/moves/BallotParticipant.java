@@ -205,7 +205,8 @@ final class BallotParticipant {
         SlotTransfers.removeMove(keyspace, move);
         dropSlots(keyspace, move.slots().subtract(slots));
       }
-      if (isCompleted) { SlotSet acquiredSlots = move.slots().intersect(slots);
+      if (isCompleted) {
+        SlotSet acquiredSlots = move.slots().intersect(slots);
         SlotTransfers.acquireSlots(context, keyspace, acquiredSlots, move.epoch(), 0);
         assignedSlots = assignedSlots.subtract(acquiredSlots);
       }

@@ -148,7 +148,11 @@ final class Exporter implements CopyStream.Listener {
       isFreezeRequested = true;
       SlotMove exporting = move;
       // Released slots are unavailable until the observers answer, so those must be running.
-      context.writer.syncCommitPosition(() -> freezeSlots(context.writer.openQueue(), exporting, new SlotExpiryScan(context.writer.getKeyspace(), exporting.slots())));
+      context.writer.syncCommitPosition(() ->
+          freezeSlots(
+              context.writer.openQueue(),
+              exporting,
+              new SlotExpiryScan(context.writer.getKeyspace(), exporting.slots())));
     } else {
       raiseLagLimit(Math.clamp(1 + 0.05 * (double) lagNanos / RAISE_INTERVAL_NANOS, 1.05, 2));
     }
@@ -193,7 +197,9 @@ final class Exporter implements CopyStream.Listener {
     } else {
       context.writer.syncCommitPosition(() -> {
         isReleaseSynced = true;
-        sendRequest(new MoveRequest.Acquire(move), attempt);
+        if (attempt == attemptNumber) {
+          contactTarget();
+        }
       });
     }
   }

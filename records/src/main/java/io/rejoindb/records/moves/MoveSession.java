@@ -38,10 +38,13 @@ final class MoveSession {
    */
   private @Nullable UUID droppedMoveId;
 
-  /** Until then, the applied ownership of a new history is that of its ancestor. Any thread may read it. */
-volatile boolean hasAppliedHistory;
+  /**
+   * Until then, the applied ownership of a new history is that of its ancestor. Any thread may read
+   * it.
+   */
+  volatile boolean hasAppliedHistory;
 
-MoveSession(GroupId group, MovePort port, WriterHandle writer) {
+  MoveSession(GroupId group, MovePort port, WriterHandle writer) {
     context = new MoveContext(group, port, writer, this::updateDrivers);
     ballotParticipant = new BallotParticipant(context);
   }
@@ -51,9 +54,15 @@ MoveSession(GroupId group, MovePort port, WriterHandle writer) {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     if (keyspace.startsHistory()) {
       BallotParticipant.startHistory(keyspace, context.writer.getSession().history());
-      context.commitStep(_ -> true, _ -> context.writer.runAfterApply(context.getCommittedIndex(), () -> hasAppliedHistory = true));
-    } else { hasAppliedHistory = true;
-updateDrivers(); }
+      context.commitStep(
+          _ -> true,
+          _ ->
+              context.writer.runAfterApply(
+                  context.getCommittedIndex(), () -> hasAppliedHistory = true));
+    } else {
+      hasAppliedHistory = true;
+      updateDrivers();
+    }
   }
 
   /** Any thread may call it. */

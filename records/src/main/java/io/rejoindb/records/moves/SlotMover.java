@@ -75,10 +75,15 @@ public final class SlotMover {
         new BallotReply.Refused(NOT_LEADER.detail()));
   }
 
-  /** Returns whether this replica leads, and has applied the entries of all earlier leaders and the start of its history. */
+  /**
+   * Returns whether this replica leads, and has applied the entries of all earlier leaders and the
+   * start of its history.
+   */
   public boolean hasCurrentOwnership(ServingSession servingSession) {
     MoveSession current = session;
-    return current != null && current.hasAppliedHistory && current.context.writer.getSession().equals(servingSession);
+    return current != null
+        && current.hasAppliedHistory
+        && current.context.writer.getSession().equals(servingSession);
   }
 
   /** Returns the bytes that this leader has copied in each of its exports. */
