@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
@@ -16,6 +17,7 @@ import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Slot;
 import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.store.state.OwnershipRows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +49,16 @@ final class GroupRecord implements Observer {
 
   @Nullable LogEntry findEntry(HistoryId historyId, LogIndex index) {
     return entries.get(new Slot(historyId, index));
+  }
+
+  /**
+   * Returns false if another entry has the same index. A leader whose disk stalls can archive a
+   * committed entry before any member applies it, so the restore may come first.
+   */
+  boolean tryAddEntry(HistoryId historyId, LogEntry entry) {
+    LogEntry known = entries.computeIfAbsent(new Slot(historyId, entry.index()), _ -> entry);
+    return known.position().equals(entry.position())
+        && LoggedState.readMark(known).equals(LoggedState.readMark(entry));
   }
 
   /**
@@ -87,7 +99,13 @@ final class GroupRecord implements Observer {
 
   @Override
   public void onEntriesCommitted(CoreHost core, HistoryId history, List<LogEntry> committed) {
-    committed.forEach(entry -> entries.putIfAbsent(new Slot(history, entry.index()), entry));
+    for (LogEntry entry : committed) {
+      if (!tryAddEntry(history, entry)) {
+        throw new Violation(
+            "RestoresAreExact",
+            core + " commits " + entry.position() + " in place of another entry");
+      }
+    }
   }
 
   @Override

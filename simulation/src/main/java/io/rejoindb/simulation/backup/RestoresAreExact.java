@@ -166,10 +166,8 @@ final class RestoresAreExact {
     @Override
     public void applyEntries(List<LogEntry> entries) throws IOException {
       for (LogEntry entry : entries) {
-        LogEntry committed = record.findEntry(backup.historyId(), position.index().next());
-        if (committed == null
-            || !committed.position().equals(entry.position())
-            || !LoggedState.readMark(committed).equals(LoggedState.readMark(entry))) {
+        if (!entry.index().equals(position.index().next())
+            || !record.tryAddEntry(backup.historyId(), entry)) {
           fail("applies " + entry.position() + " after " + position);
         }
         rows.applyEntry(entry);
