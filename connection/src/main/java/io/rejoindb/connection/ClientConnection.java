@@ -346,14 +346,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     do {
       backend.routeHeldRequests();
       writer.encodeReadyReplies(loop);
-    } while (readRequests() || backend.tryReleaseExchanges(canDecodeInput()));
+    } while (readRequests());
     backend.flush();
     output.flush();
-  }
-
-  /** Input that {@link #readRequests} has left waits for the replies of earlier exchanges. */
-  private boolean canDecodeInput() {
-    return !session.isQuitting() && !hasInputEnded && !reader.hasInput();
   }
 
   private void finishPasses() {

@@ -1,6 +1,6 @@
 package io.rejoindb.connection.backend;
 
-import io.rejoindb.connection.session.ConnectionMemory;
+import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.Transaction;
 import io.rejoindb.resp.Reply;
@@ -19,7 +19,7 @@ public interface Backend {
 
   /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
   default long computeSize(byte[][] arguments) {
-    return ConnectionMemory.computeCommandSize(arguments);
+    return CommandSizes.estimateHeapBytes(arguments);
   }
 
   /** Checks a command and returns its exchange, without starting a request. */
@@ -55,11 +55,6 @@ public interface Backend {
 
   /** Starts or answers the waiting requests for which that has become possible. */
   default void routeHeldRequests() {}
-
-  /** Runs when no further command can be decoded. Returns whether the pass must be repeated. */
-  default boolean tryReleaseExchanges(boolean canDecodeInput) {
-    return false;
-  }
 
   /** Runs before {@code byteCount} received bytes are queued. */
   default void recordInput(int byteCount) {}

@@ -1,8 +1,8 @@
 package io.rejoindb.connection.command;
 
+import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.session.ClientSession;
-import io.rejoindb.connection.session.ConnectionMemory;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.resp.Reply;
 import java.util.Set;
@@ -109,7 +109,7 @@ public final class LocalInterpreter<C extends CommandContext> {
                     queuedRole, () -> command.handler().executeInTransaction(client, words));
     return client
         .getTransaction()
-        .queueAction(action, ConnectionMemory.computeCommandSize(words.values()));
+        .queueAction(action, CommandSizes.estimateHeapBytes(words.values()));
   }
 
   private @Nullable Reply findAccessError(LocalCommand<C> command) {

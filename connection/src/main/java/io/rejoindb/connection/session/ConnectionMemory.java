@@ -3,7 +3,6 @@ package io.rejoindb.connection.session;
 import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
-import io.rejoindb.resp.RequestDecoder;
 import java.util.stream.Stream;
 
 /** One connection's accounts in the memory budget. */
@@ -11,8 +10,6 @@ public record ConnectionMemory(
     MemoryAccount input, MemoryAccount requests, MemoryAccount replies, MemoryAccount output) {
   /** The channel, its handlers, and the client's name and attributes, whose length is limited. */
   private static final int FIXED_BYTES = 4 << 10;
-
-  private static final int COMMAND_OVERHEAD_BYTES = 128;
 
   /** What is set aside for each connection that may be open. */
   public static final int BASE_BYTES =
@@ -40,14 +37,5 @@ public record ConnectionMemory(
   /** Returns whether other connections wait for an overcommit that this one holds. */
   public boolean isBlockingOthers() {
     return requests.isBlockingOthers() || replies.isBlockingOthers();
-  }
-
-  /** Returns roughly the memory that a decoded command with {@code arguments} takes. */
-  public static long computeCommandSize(byte[][] arguments) {
-    long size = COMMAND_OVERHEAD_BYTES;
-    for (byte[] argument : arguments) {
-      size += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
-    }
-    return size;
   }
 }

@@ -3,6 +3,7 @@ package io.rejoindb.frontend.command;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalArguments;
@@ -78,7 +79,8 @@ public final class CommandInterpreter {
         arguments[0].length == WATCH.length()
             && new LocalArguments(arguments).getKeyword(0).equals(WATCH);
     long watchSetBytes = isWatch ? (long) WatchSet.KEY_OVERHEAD_BYTES * arguments.length : 0;
-    return Request.computeSize(arguments) + Math.min(watchSetBytes, WatchSet.MAX_SIZE_BYTES);
+    return CommandSizes.estimateHeapBytes(arguments)
+        + Math.min(watchSetBytes, WatchSet.MAX_SIZE_BYTES);
   }
 
   private Exchange rejectWrite(Reply error) {

@@ -4,6 +4,7 @@ import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.command.CommandContext;
@@ -11,7 +12,6 @@ import io.rejoindb.connection.command.LocalInterpreter;
 import io.rejoindb.connection.metrics.CommandId;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionContext;
-import io.rejoindb.connection.session.ConnectionMemory;
 import io.rejoindb.connection.session.Credential;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.RequestExchange;
@@ -128,7 +128,7 @@ public final class GatewayBackend implements Backend, CommandContext {
       }
       RequestPlanner.checkQueueable(spec, words);
       return transaction.queueCommand(
-          new Invocation(spec, words), ConnectionMemory.computeCommandSize(words));
+          new Invocation(spec, words), CommandSizes.estimateHeapBytes(words));
     } catch (CommandException refusal) {
       return localInterpreter.rejectCommand(refusal.toReply());
     }

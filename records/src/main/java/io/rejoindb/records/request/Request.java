@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.records.command.CommandTable;
@@ -21,7 +22,6 @@ import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.resp.RequestDecoder;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.SnapshotPin;
 import java.util.BitSet;
@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
   /** The slot of a request that has no key. */
   public static final int NO_SLOT = CommandSpec.NO_SLOT;
-
-  private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   /** How a request ended. */
   public enum Outcome {
@@ -100,7 +98,7 @@ public final class Request {
   }
 
   static Request of(Command command, byte[][] arguments, int slot) {
-    long sizeBytes = computeSize(arguments);
+    long sizeBytes = CommandSizes.estimateHeapBytes(arguments);
     List<LargeValue> largeValues =
         ChunkedValue.isLarge(sizeBytes)
             ? command.listLargeValues(arguments).stream()
@@ -133,7 +131,9 @@ public final class Request {
         new RequestBody(FeedCommand.COMMAND, RequestBody.NO_ARGUMENTS, List.of(), List.of(), null);
     Request request =
         new Request(
-            body, SlotScope.ofCommand(FeedCommand.COMMAND.getSpec(), slot), computeSize(arguments));
+            body,
+            SlotScope.ofCommand(FeedCommand.COMMAND.getSpec(), slot),
+            CommandSizes.estimateHeapBytes(arguments));
     request.feedRequest = feedRequest;
     return request;
   }
@@ -141,7 +141,8 @@ public final class Request {
   /** Creates the request for {@code EXEC}; see {@link RequestBody#createTransaction}. */
   public static Request exec(List<Request> queued, @Nullable WatchSet watchSet) {
     long sizeBytes =
-        REQUEST_OVERHEAD_BYTES + queued.stream().mapToLong(Request::getSizeBytes).sum();
+        CommandSizes.COMMAND_OVERHEAD_BYTES
+            + queued.stream().mapToLong(Request::getSizeBytes).sum();
     List<RequestBody> bodies = queued.stream().map(Request::getBody).toList();
     return new Request(
         RequestBody.createTransaction(bodies, watchSet),
@@ -506,14 +507,5 @@ public final class Request {
     if (memory != null) {
       memory.getResources().release();
     }
-  }
-
-  /** Returns roughly the memory that a request with {@code arguments} takes. */
-  public static long computeSize(byte[][] arguments) {
-    long size = REQUEST_OVERHEAD_BYTES;
-    for (byte[] argument : arguments) {
-      size += RequestDecoder.ARGUMENT_OVERHEAD_BYTES + argument.length;
-    }
-    return size;
   }
 }
