@@ -33,6 +33,7 @@ import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.connection.session.ConnectionMemory;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.connection.session.ConnectionState;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
@@ -246,7 +247,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     } else if (session.isPasswordRevoked()) {
       closeWithErrors(); // It was between two loops when its password was removed.
     } else {
-      DeadConnectionDetector.closeIfDead(channel, context.options().getCloseTimeout());
+      DeadConnectionDetector.closeIfDead(channel, ConnectionOptions.DEAD_HOST_TIMEOUT);
       updateLoopAssignment();
     }
   }

@@ -21,6 +21,7 @@ import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.DeadConnectionDetector;
 import java.util.Map;
@@ -123,7 +124,7 @@ final class ConnectionAcceptor {
     }
     pipeline.addLast(handler);
     if (channel.isOpen()) {
-      DeadConnectionDetector.enableKeepalive(channel, context.options().getCloseTimeout());
+      DeadConnectionDetector.enableKeepalive(channel, ConnectionOptions.DEAD_HOST_TIMEOUT);
       pipeline.remove(EarlyInput.class);
     }
   }

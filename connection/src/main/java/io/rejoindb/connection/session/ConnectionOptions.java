@@ -16,6 +16,12 @@ public record ConnectionOptions(
     Duration stallTimeout,
     int maxConnectionCount,
     long memoryBudgetBytes) {
+  /**
+   * How long a client's host may answer no packet. Probes start after half of it, which also keeps
+   * NAT gateways from dropping the connections to a standby, which idle for days.
+   */
+  public static final Duration DEAD_HOST_TIMEOUT = Duration.ofSeconds(60);
+
   private static final int STALL_TIMEOUTS_PER_CLOSE_TIMEOUT = 6;
 
   /** Derives the limits from the heap and the file descriptors of this process. */
@@ -31,7 +37,7 @@ public record ConnectionOptions(
         Math.min(heapBytes / 4, 512 << 20));
   }
 
-  /** Returns how long a pipeline, a stalled client or a silent host may delay a close. */
+  /** Returns how long a close waits for the end of a pipeline, or for a client that has stalled. */
   public Duration getCloseTimeout() {
     return stallTimeout.multipliedBy(STALL_TIMEOUTS_PER_CLOSE_TIMEOUT);
   }
