@@ -108,6 +108,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [saturated-machine](saturated-machine.md): Many groups on a saturated machine
 - [dense-site](dense-site.md): A whole site on one machine
 - [full-size-run](full-size-run.md): 2,000 replicas on separate machines
+- [rebuilding-a-group](rebuilding-a-group.md): A group without any log, member names, and machines that return
 - [older-peers](older-peers.md): Deleting the code for releases before 0.2.0
 
 ## Verification

@@ -283,3 +283,14 @@ These await a second reader. [slot-ballots](slot-ballots.md) gives the reasons.
 | `SlotMoveFaultsTest` | Two tests that send moves directly first run `assign-slots`. The refusal of an unchecked forced recovery, and of a claim, are gone with their code. |
 | `CorruptRecoverySourceTest`, `DonatedRecoverySourceTest`, `LastSurvivorTest`, `ServerProcessTest` | The forced recovery ends with its ballot, as the command does. |
 | The profile `SLOT_MOVES` | Ballots replace claims. 40% of the seeds lose entries instead of 25%. New invariant: only a forced group loses a slot without a release. Three mutants of claims are replaced by mutants of the ballot. |
+
+## Rebuilding a group
+
+By the change's author; no second reader has judged these yet.
+
+| Test | What changed | Why |
+| --- | --- | --- |
+| `CompoundFaults` | A fifth of the forced recoveries become rebuilds with operator mistakes | The new fault |
+| `SeededRun` | A seed that has lost every log must now be rebuilt | Stricter |
+| `NoSecondBootstrap`, `AbandonedHistoriesReplaceNothing` | They exempt a rebuilt history, and the holder of a base log | A rebuild starts without the initial history, and a base log has never served. |
+| `Operator` | It also empties the volumes of ancestors that block a served history, if each member of a majority is damaged or has never joined that history | **Looser.** It already forced such a history, but only under another obstacle. One seed in 3,000 had two members on the history, one rolled back and two on ancestors. |

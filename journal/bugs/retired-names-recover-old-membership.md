@@ -27,3 +27,6 @@ A single group that has only a template needs an address file before a member ge
 
 **Tests.** The scenarios `START_RETIRED_MEMBERS`, `START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS` and `RECOVER_BEFORE_OTHER_GROUPS`, the mutants `RECOVERY_IGNORES_ADDED_MEMBERS` and `RECOVERY_PRECEDES_OTHER_GROUPS`,
 `NeighborDiscoveryTest` and `MemberReplacerTest`. `RetiredMembersTest` is expected to fail, and shows a single group whose files no longer list a successor, or never did.
+
+**Outcome.** An empty volume no longer completes a recovery by itself, and every recovery hears the observers, so `RetiredMembersTest` passes. What remains needs outdated volumes in a majority of the seats.
+That is a limit of the guarantees, and [fixed names would not remove it](../rebuilding-a-group.md#member-names).

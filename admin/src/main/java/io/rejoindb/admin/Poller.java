@@ -12,12 +12,19 @@ public final class Poller {
 
   private final Duration timeout;
   private final Consumer<String> progress;
-  private final long startNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
   private Duration nextProgressTime = Duration.ofSeconds(1);
 
   public Poller(Duration timeout, Consumer<String> progress) {
     this.timeout = timeout;
     this.progress = progress;
+  }
+
+  /** Grants the whole timeout again, because a long step has made progress. */
+  public void restartTimeout() {
+    long nowNanos = System.nanoTime();
+    nextProgressTime = nextProgressTime.minusNanos(nowNanos - startNanos);
+    startNanos = nowNanos;
   }
 
   /**

@@ -19,6 +19,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Reachability;
+import io.rejoindb.consensus.model.RebuildRequest;
 import io.rejoindb.consensus.model.ReplicaIdentity;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.RequiredLog;
@@ -194,6 +195,14 @@ public final class Replica {
   /** As {@link #forceRecover()}, but rejected while one of {@code requiredLogs} may be later. */
   public RequestResult forceRecover(List<RequiredLog> requiredLogs) {
     return runRequest(data -> data.coordinator.forceRecover(requiredLogs));
+  }
+
+  /**
+   * Takes a step towards a log from which {@link #forceRecover} can rebuild a group that has lost
+   * all its logs. Repeat it until this replica reports a membership.
+   */
+  public RequestResult createBaseLog(RebuildRequest request) {
+    return runRequest(data -> data.rebuildBase.createBaseLog(request));
   }
 
   /** Returns the watermark of {@link #getStatus}, without building the rest of that status. */

@@ -17,7 +17,9 @@ public enum Purpose {
   /** An archiver's requests for committed entries, and their replies. */
   LOG(256 << 20),
   /** Nothing: it shows the acceptor that its advertised address leads to it. */
-  ADDRESS_CHECK(0);
+  ADDRESS_CHECK(0),
+  /** Like {@link #IMAGE}, but the dialing command has the image. Since version 4. */
+  IMAGE_UPLOAD(256 << 20);
 
   private final int maxFrameLength;
 
@@ -25,9 +27,9 @@ public enum Purpose {
     this.maxFrameLength = maxFrameLength;
   }
 
-  /** Returns whether {@code backup} or {@code archive}, which have no certificate, dial for it. */
+  /** Returns whether a command, which has no certificate, dials for it. */
   boolean isUsedByTools() {
-    return this == IMAGE || this == LOG;
+    return this == IMAGE || this == IMAGE_UPLOAD || this == LOG;
   }
 
   /** Returns the length above which a received frame closes the connection. */

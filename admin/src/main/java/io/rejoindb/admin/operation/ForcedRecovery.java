@@ -9,7 +9,9 @@ import io.rejoindb.admin.slots.SlotAssigner;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -28,6 +30,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code force-recover} (protocol rule 5): starts a new history from the best surviving log. */
 public final class ForcedRecovery {
@@ -93,7 +96,8 @@ public final class ForcedRecovery {
     try {
       for (GroupId group : groups) {
         progress.accept("Recovering group " + group);
-        outcomes.add(new Outcome(group, recoverGroup(group, new Poller(groupTimeout, progress))));
+        outcomes.add(
+            new Outcome(group, recoverGroup(group, null, new Poller(groupTimeout, progress))));
       }
       return outcomes;
     } catch (AdminException failure) {
@@ -116,7 +120,17 @@ public final class ForcedRecovery {
         client, outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")), poller);
   }
 
-  private String recoverGroup(GroupId group, Poller poller) {
+  /**
+   * Rebuilds {@code group} from {@code source}, and waits for its leader.
+   *
+   * @throws AdminException if a member has a log
+   */
+  public Outcome rebuildGroup(GroupId group, RebuildSource source, Poller poller) {
+    return new Outcome(group, recoverGroup(group, new GroupRebuild(client, group, source), poller));
+  }
+
+  private String recoverGroup(GroupId group, @Nullable GroupRebuild rebuild, Poller poller) {
+    long copiedBytes = 0;
     DonorWait donorWait = new DonorWait(client.getConfig().getClusterId(), group, lostMembers);
     Set<MemberName> addedMembers = new TreeSet<>();
     AcceptedRequest accepted = null;
@@ -149,6 +163,14 @@ public final class ForcedRecovery {
       }
       GroupView.Responder bestHolder = listLogHolders(view).isEmpty() ? null : findBestLog(view);
       List<GroupView> views = Stream.concat(otherGroups.stream(), Stream.of(view)).toList();
+      refuseEarlierRelease(views);
+      if (rebuild != null && bestHolder != null) {
+        rebuild.refuseOtherLog(bestHolder);
+      }
+      if (check.sumCopiedBytes() > copiedBytes) {
+        copiedBytes = check.sumCopiedBytes();
+        poller.restartTimeout();
+      }
       Optional<String> awaited =
           check
               .findAwaitedLog()
@@ -161,6 +183,10 @@ public final class ForcedRecovery {
                       .map(holder -> requestLogRestore(group, holder)));
       if (awaited.isPresent()) {
         poller.waitFor(awaited.get());
+        continue;
+      }
+      if (rebuild != null && bestHolder == null) {
+        poller.waitFor(rebuild.requestBaseLog(view));
         continue;
       }
       GroupView.Responder source = findBestLog(view);
@@ -180,8 +206,14 @@ public final class ForcedRecovery {
         accepted =
             new AcceptedRequest(
                 recipient.getEpoch() + (recipient.report().forcing() ? 0 : 1),
-                "Group %s serves a new history, from the log of %s up to index %s. Later writes are lost."
-                        .formatted(group, source.name(), source.report().lastPosition().index())
+                "Group %s serves a new history, %s."
+                        .formatted(
+                            group,
+                            rebuild != null
+                                ? rebuild.source().describeResult()
+                                : "from the log of %s up to index %s. Later writes are lost"
+                                    .formatted(
+                                        source.name(), source.report().lastPosition().index()))
                     + describeMissingLogs(view)
                     + check.describeLaterCorruptLogs(source));
         if (waitForNewHistory(group, recipient, accepted.firstNewEpoch, poller)) {
@@ -194,6 +226,23 @@ public final class ForcedRecovery {
               + (result.accepted()
                   ? "it found a leader or a better log, or restarted"
                   : result.detail()));
+    }
+  }
+
+  /** Release 0.2.0 takes no part in the ballot, without which the new history never serves. */
+  private static void refuseEarlierRelease(List<GroupView> views) {
+    List<MemberName> outdatedNames =
+        views.stream()
+            .flatMap(
+                view -> view.findDataObservations(replica -> replica.status() != null).stream())
+            .filter(
+                replica -> !replica.findSupportedFormat().orElseThrow().isAtLeast(GroupFormat.V6))
+            .map(Observation::name)
+            .toList();
+    if (!outdatedNames.isEmpty()) {
+      throw new AdminException(
+          "restart %s with this release first, since release 0.2.0 cannot confirm a recovered group's slots; nothing was changed"
+              .formatted(StatusText.formatNames(outdatedNames)));
     }
   }
 
@@ -264,7 +313,8 @@ public final class ForcedRecovery {
           "no running replica of group "
               + view.group()
               + " has a log to recover from"
-              + GroupAnalysis.describeSetAsideData(view));
+              + GroupAnalysis.describeSetAsideData(view)
+              + "; if its volumes are gone for good, pass --from-backup DIR, or --empty to give up its records");
     }
     return logHolders.stream()
         .filter(ForcedRecovery::hasSeatInOwnLog)

@@ -75,6 +75,15 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
         : Optional.of(formatNames(copying) + " to finish copying a more up-to-date log");
   }
 
+  /** Returns the progress of the images that members are copying. */
+  long sumCopiedBytes() {
+    return view.observations().stream()
+        .flatMap(observation -> Stream.ofNullable(observation.status()))
+        .flatMap(status -> Stream.ofNullable(status.snapshotCopy()))
+        .mapToLong(ProcessStatus.SnapshotCopy::copiedBytes)
+        .sum();
+  }
+
   /** Returns the wait for a recovery without loss, unless the answers rule one out. */
   Optional<String> findAwaitedRecovery(GroupView.Responder source) {
     List<RecoveryObstacle.Kind> obstacles =

@@ -16,6 +16,9 @@ import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.ProcessId;
+import io.rejoindb.consensus.model.RebuildRequest;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.RequiredLog;
 import io.rejoindb.consensus.model.Seat;
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A request to one core that only the administrator may make. Its fields are the JSON body. */
@@ -36,6 +40,7 @@ public sealed interface AdminAction {
           Map.entry("activate-plan", ActivatePlan.class),
           Map.entry("declare-lost", DeclareLost.class),
           Map.entry("force-recover", ForceRecover.class),
+          Map.entry("create-base-log", CreateBaseLog.class),
           Map.entry("restore-log", RestoreLog.class),
           Map.entry("transfer-leadership", TransferLeadership.class),
           Map.entry("replace-member", ReplaceMember.class),
@@ -112,6 +117,40 @@ public sealed interface AdminAction {
       return acceptDataLoss
           ? replica.forceRecover(requiredLogs == null ? List.of() : requiredLogs)
           : RequestResult.reject("accept_data_loss must be true");
+    }
+  }
+
+  /**
+   * See {@link Replica#createBaseLog}.
+   *
+   * @param hasImage whether the sender offers a snapshot over a peer connection
+   */
+  record CreateBaseLog(
+      List<MemberName> members, List<MemberName> witnesses, int minEpoch, boolean hasImage)
+      implements AdminAction {
+    /** Stands for the sender as the source of an image. */
+    public static final Peer IMAGE_SOURCE =
+        new Peer(new MemberName("backup"), new ProcessId(new UUID(0, 0)));
+
+    private static final int MAX_EPOCH = 1 << 16;
+
+    public CreateBaseLog {
+      members = List.copyOf(requireNonNull(members, "members is missing"));
+      witnesses = List.copyOf(requireNonNull(witnesses, "witnesses is missing"));
+      if (Stream.concat(members.stream(), witnesses.stream()).distinct().count()
+          != members.size() + witnesses.size()) {
+        throw new IllegalArgumentException("members and witnesses repeat a name");
+      }
+      if (minEpoch < 0 || minEpoch > MAX_EPOCH) {
+        throw new IllegalArgumentException(
+            "min_epoch must be from 0 to %d, but is %d".formatted(MAX_EPOCH, minEpoch));
+      }
+    }
+
+    @Override
+    public RequestResult applyTo(Replica replica) {
+      return replica.createBaseLog(
+          new RebuildRequest(members, witnesses, minEpoch, hasImage ? IMAGE_SOURCE : null));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.backup.live;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.RereadValue;
@@ -60,7 +61,12 @@ public final class PeerClient implements AutoCloseable {
   }
 
   CompletableFuture<FrameConnection> connect(Purpose purpose, MemberName name, Address address) {
-    return transport.connect(purpose, name, address).thenApply(FrameConnection::attach);
+    return connectChannel(purpose, name, address).thenApply(FrameConnection::attach);
+  }
+
+  public CompletableFuture<Channel> connectChannel(
+      Purpose purpose, MemberName name, Address address) {
+    return transport.connect(purpose, name, address);
   }
 
   @Override

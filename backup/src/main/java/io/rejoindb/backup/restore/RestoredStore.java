@@ -153,6 +153,11 @@ public final class RestoredStore implements AutoCloseable {
   }
 
   ImageSource openImage() throws IOException {
+    return openImage(historyId);
+  }
+
+  /** Returns a snapshot of the rows that a member of {@code historyId} accepts. */
+  public ImageSource openImage(HistoryId historyId) throws IOException {
     return new LocalImage(
         disk,
         RocksStoreFactory.createOffline(),

@@ -96,7 +96,7 @@ public final class VolumeRestore {
    * Creates a volume in the empty {@code directory}, with the rows of {@code store} and one further
    * entry, which has {@code membership}.
    */
-  public static void writeVolume(
+  private static void writeVolume(
       RestoredStore store,
       VolumeOwner owner,
       Path directory,

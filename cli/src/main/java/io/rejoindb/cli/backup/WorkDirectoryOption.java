@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** {@code --work-directory}. */
-final class WorkDirectoryOption {
+public final class WorkDirectoryOption {
   @Option(
       names = "--work-directory",
       paramLabel = "DIRECTORY",
       description = "Where to keep a temporary copy of a group's data (default: ${DEFAULT-VALUE}).")
-  Path value = Path.of("/var/tmp");
+  public Path value = Path.of("/var/tmp");
 }

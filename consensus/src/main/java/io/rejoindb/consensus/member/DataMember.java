@@ -28,6 +28,7 @@ import io.rejoindb.consensus.recovery.Coordinator;
 import io.rejoindb.consensus.recovery.DivergenceMonitor;
 import io.rejoindb.consensus.recovery.ForcedRecovery;
 import io.rejoindb.consensus.recovery.ObserverReports;
+import io.rejoindb.consensus.recovery.RebuildBase;
 import io.rejoindb.consensus.recovery.SourceVerification;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
@@ -53,6 +54,7 @@ public final class DataMember implements MemberBehavior {
   public final LogApplier applier;
   public final Leadership leadership;
   public final Coordinator coordinator;
+  public final RebuildBase rebuildBase;
   public final PlanActivation activation;
   public final HealthMonitor health;
   public final EntryStream entryStream;
@@ -171,6 +173,15 @@ public final class DataMember implements MemberBehavior {
                 imageFetcher,
                 new SourceVerification(shared.ports().storage(), timers)),
             leadership::startAfterRecovery);
+    rebuildBase =
+        new RebuildBase(
+            state,
+            shared.peers(),
+            shared.events(),
+            shared.ports().random(),
+            log,
+            imageFetcher,
+            observerReports);
     peerLogs = new PeerLogReader(state, timers, shared.peers(), shared.messenger(), log);
     entryStream = new EntryStream(timers, log, leadership, peerLogs);
     observerSync = new ObserverSync(timers, shared.ports().watermarks(), log, leadership);
@@ -248,6 +259,7 @@ public final class DataMember implements MemberBehavior {
     }
     campaign.tick();
     divergenceMonitor.tick();
+    rebuildBase.tick();
     coordinator.tick();
     leadership.tick();
     leadership.abandonStalledQuorum(coordinator::canRecover);
@@ -328,7 +340,14 @@ public final class DataMember implements MemberBehavior {
             leaderHealth::isDegraded),
         new WitnessReplicator(state, timers, shared.messenger(), log, followers),
         new MembershipPlanner(
-            state, timers, shared.peers(), shared.events(), shared.declarations(), log, followers),
+            state,
+            timers,
+            shared.peers(),
+            shared.events(),
+            shared.declarations(),
+            log,
+            followers,
+            shared.ports().network()),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
         new ClockQuorum(timers, shared.ports().listener(), clock, followers));
   }

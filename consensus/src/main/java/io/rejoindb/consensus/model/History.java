@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.model;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -7,6 +8,9 @@ import java.util.stream.Stream;
 
 /** A history id with the histories that {@code force-recover} replaced by it, oldest first. */
 public record History(HistoryId id, List<HistoryId> ancestors) {
+  /** Stands for any history in the ancestors of a rebuilt group, whose own list is lost. */
+  private static final HistoryId UNKNOWN_ANCESTOR = new HistoryId(new UUID(0, 0));
+
   public History {
     ancestors = List.copyOf(ancestors);
   }
@@ -21,6 +25,20 @@ public record History(HistoryId id, List<HistoryId> ancestors) {
   public static History createRestored(int epoch, RandomGenerator random) {
     History parent = createInitial(HistoryId.draw(random)).advanceToEpoch(epoch - 1, random);
     return parent.createSuccessor(deriveRestoredId(parent.id));
+  }
+
+  /** Returns a new history of {@code epoch} that succeeds every history of a lower epoch. */
+  public static History createRebuildBase(int epoch, RandomGenerator random) {
+    return new History(HistoryId.draw(random), Collections.nCopies(epoch, UNKNOWN_ANCESTOR));
+  }
+
+  public boolean isRebuildBase() {
+    return !ancestors.isEmpty() && ancestors.getLast().equals(UNKNOWN_ANCESTOR);
+  }
+
+  /** Returns whether this is, or descends from, a history of {@link #createRebuildBase}. */
+  public boolean isRebuilt() {
+    return ancestors.contains(UNKNOWN_ANCESTOR);
   }
 
   /** Returns whether {@link #createRestored} began this history. A forced recovery draws its id. */
@@ -53,7 +71,8 @@ public record History(HistoryId id, List<HistoryId> ancestors) {
   }
 
   public boolean isSuccessorOf(History other) {
-    return ancestors.contains(other.id);
+    return ancestors.contains(other.id)
+        || (other.epoch() < epoch() && ancestors.get(other.epoch()).equals(UNKNOWN_ANCESTOR));
   }
 
   /** Returns whether neither history is, or descends from, the other. */

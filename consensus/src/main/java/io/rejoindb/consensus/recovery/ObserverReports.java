@@ -54,6 +54,11 @@ public final class ObserverReports {
         (known, added) -> added.position().isAfter(known.position()) ? added : known);
   }
 
+  /** Returns the highest epoch of a watermark, or -1. */
+  int getHighestEpoch() {
+    return watermarks.values().stream().mapToInt(Watermark::epoch).max().orElse(-1);
+  }
+
   /** Returns the highest epoch of a watermark of another history than {@code own}, or -1. */
   int getHighestOtherEpoch(HistoryId own) {
     return watermarks.values().stream()

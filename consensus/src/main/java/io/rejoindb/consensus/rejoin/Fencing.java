@@ -4,6 +4,7 @@ import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
@@ -56,6 +57,13 @@ public final class Fencing {
     }
     if (report.hasHistory(history)) {
       sendSupersession(peer, report);
+    } else if (history.isRebuildBase() && hasOrdinaryLog(report, peerHistory)) {
+      events.stopCore(
+          StopReason.HISTORY_REPLACED,
+          "the rebuild is abandoned, since "
+              + peer.name()
+              + " has a log of history "
+              + peerHistory.id());
     } else if (peerHistory.isSuccessorOf(history)) {
       if (isInEffect(peerHistory, history, report)) {
         events.stopCore(
@@ -133,6 +141,12 @@ public final class Fencing {
             .distinct()
             .count();
     return latest != null && holderCount >= Quorum.getDataMajority(latest.membership());
+  }
+
+  private static boolean hasOrdinaryLog(Report report, History history) {
+    return report.kind() == MemberKind.DATA
+        && report.lastPosition().isAfter(LogPosition.ZERO)
+        && !history.isRebuildBase();
   }
 
   private static boolean isProvenLeader(Report report) {

@@ -55,6 +55,7 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     /** This process has proof that the group lost committed entries, and stops the group. */
     DIVERGED,
     FORCED_RECOVERY,
+    BASE_LOG_CREATED,
     /** A stall barrier has begun. The name is part of the event log format. */
     PROCESS_STALLED,
     STORAGE_STALLED,

@@ -2,6 +2,8 @@ package io.rejoindb.server.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.Channel;
+import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.config.ClusterConfig;
@@ -16,6 +18,7 @@ import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -40,6 +43,7 @@ import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.standby.ForwardingLinks;
 import io.rejoindb.server.standby.StandbyWarmer;
+import io.rejoindb.server.volume.ImageUploads;
 import io.rejoindb.server.volume.LogServer;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
@@ -83,6 +87,7 @@ final class DataMember implements Member {
   private final StandbyWarmer warmer;
   private final ForwardingLinks forwardingLinks;
   private final MoveHost moveHost;
+  private final ImageUploads imageUploads = new ImageUploads();
 
   /** The latest core on this member's own volume. It may have stopped. */
   private volatile @Nullable Core core;
@@ -125,6 +130,7 @@ final class DataMember implements Member {
             node.getSecurity()::secureInbound,
             event -> node.getEventLog().logEvent(topology.getOwnGroup(), event));
     node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
+    node.getConnector().accept(Purpose.IMAGE_UPLOAD, imageUploads::acceptChannel);
     moveHost =
         new MoveHost(
             node.getEventLoop(),
@@ -214,7 +220,7 @@ final class DataMember implements Member {
         new ThreadedReplicaStorage(
             volume,
             newCore,
-            (source, allowRestarted) -> node.connectToHost(Purpose.IMAGE, source, allowRestarted),
+            this::connectToImageSource,
             new StorageEvents(
                 node, base -> newCore.submitEvent(replica -> replica.onLogCompacted(base))));
     node.getConnector().accept(Purpose.IMAGE, storage.getImageServer()::accept);
@@ -248,6 +254,12 @@ final class DataMember implements Member {
           }
           return !isRefused;
         });
+  }
+
+  private CompletableFuture<Channel> connectToImageSource(Peer source, boolean allowRestarted) {
+    return source.equals(AdminAction.CreateBaseLog.IMAGE_SOURCE)
+        ? imageUploads.takeChannel()
+        : node.connectToHost(Purpose.IMAGE, source, allowRestarted);
   }
 
   @Override

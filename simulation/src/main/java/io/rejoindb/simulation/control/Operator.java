@@ -159,7 +159,7 @@ public final class Operator {
       return false;
     }
     return committedLog.hasServed(successor.id())
-        ? faultBound.isExceeded() && !history.equals(best)
+        ? (faultBound.isExceeded() || lacksMajority(successor)) && !history.equals(best)
         : history.equals(successor) && hasAncestorLog(successor);
   }
 
@@ -207,9 +207,13 @@ public final class Operator {
         || !reportsObstacle(RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES)) {
       return false;
     }
+    return lacksMajority(best);
+  }
+
+  private boolean lacksMajority(History forced) {
     List<Member> members = scheduler.listDataMembers();
     return members.stream()
-            .filter(member -> faultBound.isDamaged(member) || holdsAncestor(member, best))
+            .filter(member -> faultBound.isDamaged(member) || holdsAncestor(member, forced))
             .count()
         > members.size() / 2;
   }
@@ -249,7 +253,7 @@ public final class Operator {
     }
   }
 
-  private void restartOnEmptyVolume(ReplicaProcess process) {
+  void restartOnEmptyVolume(ReplicaProcess process) {
     process.crash(ExitCause.KILLED);
     scheduler.start(process.getMember(), cluster.createVolume());
     scheduler.publishAddress(process.getMember());
@@ -288,8 +292,7 @@ public final class Operator {
     return entry != null && entry.membership().findSeat(core.getIdentity().self().name()) != null;
   }
 
-  private static void sendRequest(
-      CoreHost core, String command, Function<Replica, RequestResult> request) {
+  static void sendRequest(CoreHost core, String command, Function<Replica, RequestResult> request) {
     core.deliver(replica -> {
       RequestResult result = request.apply(replica);
       core.recordDecision(() -> command + ": " + result);

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.fault;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.simulation.control.GroupRebuilder;
 import io.rejoindb.simulation.control.Scheduler;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
@@ -160,11 +161,38 @@ final class CompoundFaults {
    * an abandoned run precedes that, and sometimes one follows.
    */
   void wipeMajorityAndForce() {
-    if (random.drawChance(0.3)) {
+    if (random.drawChance(0.2)) {
+      rebuildRepeatedly();
+    } else if (random.drawChance(0.3)) {
       abandonForcedRecovery(
           () -> context.scheduleFault(context.drawLongDuration(), this::forceRecoveryRepeatedly));
     } else {
       forceRecoveryRepeatedly();
+    }
+  }
+
+  /**
+   * Detaches the volumes of a majority or of all members, and runs the steps of {@code
+   * force-recover --empty} at random members. The volumes often return, before or after it has
+   * finished.
+   */
+  private void rebuildRepeatedly() {
+    Map<Member, SimulatedVolume> detached =
+        random.drawChance(0.7) ? wipeMembers(List.of()) : wipeMajority();
+    GroupRebuilder rebuilder = new GroupRebuilder(context.getGroup());
+    Member recipient = random.drawElement(scheduler.listDataMembers());
+    for (int count = 0; count < 10; count++) {
+      Member target =
+          random.drawChance(0.8) ? recipient : random.drawElement(scheduler.listDataMembers());
+      context.scheduleFault(
+          drawPhaseDuration(),
+          () -> {
+            rebuilder.requestBaseLog(target);
+            context.getGroup().operator().forceRecover();
+          });
+    }
+    if (random.nextBoolean()) {
+      context.scheduleFault(drawPhaseDuration(), () -> returnToVolumes(detached));
     }
   }
 
@@ -196,8 +224,10 @@ final class CompoundFaults {
 
   /** Restarts a majority, or nobody, on empty volumes, and returns their earlier ones. */
   private Map<Member, SimulatedVolume> wipeMajority() {
-    List<Member> spared =
-        random.drawChance(0.8) ? drawMinority(List.of()) : scheduler.listMembers();
+    return wipeMembers(random.drawChance(0.8) ? drawMinority(List.of()) : scheduler.listMembers());
+  }
+
+  private Map<Member, SimulatedVolume> wipeMembers(List<Member> spared) {
     Map<Member, SimulatedVolume> detached = new LinkedHashMap<>();
     for (Member member : scheduler.listMembers()) {
       if (!spared.contains(member)) {

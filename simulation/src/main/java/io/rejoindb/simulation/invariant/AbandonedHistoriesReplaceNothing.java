@@ -59,7 +59,9 @@ public final class AbandonedHistoriesReplaceNothing implements Observer {
     }
     History history = announcement.report().history();
     Peer recipient = core.getIdentity().self();
+    History own = core.getStorage().getHistory();
     if (history == null
+        || (own != null && own.isRebuildBase())
         || forcingProcesses.contains(sender)
         || holders.getOrDefault(history.id(), Set.of()).size() > dataSeatCount / 2) {
       abandonedReporters.remove(recipient);

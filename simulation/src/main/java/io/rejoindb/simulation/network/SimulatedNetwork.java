@@ -108,7 +108,7 @@ public final class SimulatedNetwork {
     }
   }
 
-  Map<MemberName, Address> getPublishedAddresses() {
+  public Map<MemberName, Address> getPublishedAddresses() {
     return publishedAddresses;
   }
 

@@ -8,6 +8,7 @@ import io.rejoindb.simulation.client.ClusterLoad;
 import io.rejoindb.simulation.control.BallotOperator;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.control.GroupRebuilder;
 import io.rejoindb.simulation.control.InitCommand;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
@@ -23,6 +24,7 @@ import io.rejoindb.simulation.serving.GroupLinks;
 public final class SeededRun {
   static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
   private static final int FEED_SEED_INTERVAL = 3;
+  private static final int MAX_REBUILD_REQUEST_COUNT = 30;
   private static final long OPERATOR_DELAY = 2 * SECOND;
   private static final long MAX_EVENT_COUNT = 10_000_000;
 
@@ -114,8 +116,20 @@ public final class SeededRun {
     if (verdict != Verdict.ALL_LOGS_LOST) {
       ballots.requireConfirmation();
       load.finishRun();
+    } else {
+      requireRebuild(group);
     }
     return verdict;
+  }
+
+  private static void requireRebuild(Group group) {
+    for (int count = 0; count < MAX_REBUILD_REQUEST_COUNT; count++) {
+      new GroupRebuilder(group).requestBaseLogOnEmptyVolumes();
+      if (waitForConvergence(group) != Verdict.ALL_LOGS_LOST) {
+        return;
+      }
+    }
+    throw new Convergence(group).createViolation();
   }
 
   /**

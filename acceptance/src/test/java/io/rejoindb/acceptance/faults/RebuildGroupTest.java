@@ -1,0 +1,170 @@
+package io.rejoindb.acceptance.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.client.Commands;
+import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.testbed.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** {@code force-recover} of a group that has lost every volume. */
+@Execution(ExecutionMode.CONCURRENT)
+class RebuildGroupTest {
+  private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 1);
+  private static final GroupId GROUP = new GroupId(0);
+  private static final List<MemberName> MEMBERS = LAYOUT.getMembers(GROUP);
+
+  /** Slots 3300 and 15495. */
+  private static final String LOST_KEY = "b";
+
+  private static final String OTHER_GROUP_KEY = "a";
+
+  @RegisterExtension final Clusters clusters = new Clusters();
+
+  private LocalCluster cluster;
+  private RejoinClient client;
+
+  @Test
+  void emptyGroupServesAndTheOldVolumesNeverDo() throws Exception {
+    startCluster();
+    long oldVersion = client.execute(Commands.getVersion(LOST_KEY));
+    Map<MemberName, Path> oldVolumes = restartOn(createEmptyVolumes());
+    assertThat(forceRecover(1)).contains("no running replica", "--from-backup", "--empty");
+
+    assertThat(forceRecover(0, "--empty")).contains("without any of its earlier records");
+
+    assertThat(client.execute(Commands.get(LOST_KEY))).isEmpty();
+    assertThat(client.execute(Commands.increment(OTHER_GROUP_KEY, 1))).isEqualTo(2);
+    client.execute(Commands.increment(LOST_KEY, 10));
+    assertThat(client.execute(Commands.getVersion(LOST_KEY))).isGreaterThan(oldVersion);
+    assertThat(forceRecover(0, "--empty")).contains("nothing was changed");
+    cluster.waitUntilHealthy();
+
+    // Only the observers' files show the rebuild.
+    Map<MemberName, Path> newVolumes = new HashMap<>();
+    cluster.killAll();
+    for (MemberName name : MEMBERS) {
+      newVolumes.put(name, cluster.getVolumes().attachVolume(name, oldVolumes.get(name)));
+    }
+    cluster.start(MEMBERS);
+    cluster.start(LAYOUT.getMembers(new GroupId(1)));
+    cluster.start(LAYOUT.getWitnesses(GROUP));
+    cluster.waitUntil(
+        GROUP,
+        group ->
+            group.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK
+                || group.obstacle() == RecoveryObstacle.Kind.OTHER_HISTORY);
+    assertThat(MEMBERS).noneMatch(name -> cluster.getProcess(name).hasLoggedEvent("PROVEN"));
+
+    newVolumes.remove(MEMBERS.getLast());
+    restartOn(newVolumes);
+    cluster.waitUntilHealthy();
+    assertThat(cluster.getProcess(MEMBERS.getLast()).hasLoggedEvent("HISTORY_REPLACED")).isTrue();
+    assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(11);
+  }
+
+  @Test
+  void groupFromABackupHasTheArchivedWritesAndTokens() throws Exception {
+    startCluster();
+    Path backups = clusters.createDirectory().resolve("backups");
+    Path configFile = cluster.getConfig().getFile();
+    Cli.assertSucceeds("backup", "--config", configFile, "--directory", backups);
+    var increment = Commands.increment(LOST_KEY, 1).withToken("archived");
+    String largeValue = "x".repeat(300_000);
+    client.execute(increment);
+    client.execute(Commands.set("{b}large", largeValue));
+    try (Cli archiver = Cli.start("archive", "--config", configFile, "--directory", backups)) {
+      archiver.waitForOutput("Group 0: current");
+    }
+    restartOn(createEmptyVolumes());
+
+    assertThat(forceRecover(0, "--from-backup", backups)).contains("serves a new history, from");
+
+    assertThat(client.execute(increment)).isEqualTo(2);
+    assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(3);
+    assertThat(client.execute(Commands.get("{b}large")).orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo(largeValue);
+    cluster.waitUntilHealthy();
+    Cli.assertSucceeds("verify", "--config", configFile);
+  }
+
+  @Test
+  void survivingLogOrSilentMemberPreventsARebuild() throws Exception {
+    startCluster();
+    MemberName survivor = MEMBERS.getLast();
+    Cli.assertSucceeds("verify", "--config", cluster.getConfig().getFile());
+    cluster.kill(List.of(survivor));
+    Map<MemberName, Path> emptyVolumes = createEmptyVolumes();
+    emptyVolumes.remove(survivor);
+    restartOn(emptyVolumes);
+
+    assertThat(forceRecover(1, "--empty", "--timeout=10s"))
+        .contains(survivor + ", which may have the best log");
+    cluster.start(survivor);
+    assertThat(forceRecover(1, "--empty"))
+        .contains("is not rebuilt, because " + survivor + " has a log");
+
+    forceRecover(0);
+    assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(2);
+  }
+
+  private void startCluster() throws Exception {
+    cluster = clusters.start(clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER));
+    client = clusters.connect(cluster);
+    client.execute(Commands.increment(LOST_KEY, 1));
+    client.execute(Commands.increment(OTHER_GROUP_KEY, 1));
+  }
+
+  private Map<MemberName, Path> createEmptyVolumes() throws Exception {
+    Map<MemberName, Path> volumes = new HashMap<>();
+    for (MemberName name : MEMBERS) {
+      volumes.put(name, cluster.getVolumes().createEmptyVolume(name));
+    }
+    return volumes;
+  }
+
+  /** Restarts members on {@code volumes}, and returns their earlier ones. */
+  private Map<MemberName, Path> restartOn(Map<MemberName, Path> volumes) throws Exception {
+    cluster.kill(volumes.keySet());
+    Map<MemberName, Path> earlierVolumes = new HashMap<>();
+    for (MemberName name : volumes.keySet()) {
+      earlierVolumes.put(name, cluster.getVolumes().attachVolume(name, volumes.get(name)));
+    }
+    cluster.start(volumes.keySet());
+    for (MemberName name : volumes.keySet()) {
+      cluster.getProcess(name).waitForEvent("GENERATION_OPENED", LocalCluster.TIMEOUT);
+    }
+    return earlierVolumes;
+  }
+
+  private String forceRecover(int expectedExitCode, Object... options) throws Exception {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "force-recover",
+                "--config",
+                cluster.getConfig().getFile(),
+                "--group=0",
+                "--accept-data-loss"));
+    arguments.addAll(List.of(options));
+    Cli.Result result = Cli.run(arguments.toArray());
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(expectedExitCode);
+    return result.output() + result.errorOutput();
+  }
+}

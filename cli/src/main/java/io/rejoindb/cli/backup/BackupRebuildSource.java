@@ -1,0 +1,142 @@
+package io.rejoindb.cli.backup;
+
+import io.netty.channel.Channel;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.operation.RebuildSource;
+import io.rejoindb.backup.live.PeerClient;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.restore.BackupEpochs;
+import io.rejoindb.backup.restore.BackupSource;
+import io.rejoindb.backup.restore.RestoredStore;
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.server.volume.ImageServer;
+import io.rejoindb.storage.image.ImageSource;
+import io.rejoindb.transport.HandshakeException;
+import io.rejoindb.transport.Purpose;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's latest backup with all of its archive, replayed in a work directory, and served to a
+ * member as a snapshot.
+ */
+public final class BackupRebuildSource implements RebuildSource, Closeable {
+  private final RestoredStore store;
+  private final LogPosition position;
+  private final int highestEpoch;
+  private final String description;
+  private final PeerClient peers;
+  private final ImageServer imageServer = ImageServer.createForDonor(_ -> openImage());
+  private @Nullable MemberName recipient;
+  private @Nullable CompletableFuture<Channel> connection;
+  private volatile @Nullable Supplier<HistoryId> historyId;
+
+  private BackupRebuildSource(ClusterConfig config, RestorePoint point, RestoredStore store)
+      throws IOException {
+    store.checkComplete();
+    this.store = store;
+    position = store.getPosition();
+    highestEpoch = Math.max(BackupEpochs.findHighestEpoch(point), store.readVersionEpoch());
+    description = point.describeState();
+    peers = new PeerClient(config);
+  }
+
+  /**
+   * Verifies and replays the backup. Closing the result deletes what this writes in {@code
+   * workDirectory}.
+   *
+   * @throws ConfigException if the backup is of another cluster or lacks {@code group}
+   */
+  public static BackupRebuildSource open(
+      ClusterConfig config, GroupId group, Path backupDirectory, Path workDirectory)
+      throws IOException {
+    try (BackupSource backups = BackupSource.open(backupDirectory)) {
+      RestorePoint point = backups.getPoints().selectGroupEnd(group);
+      if (!point.manifest().clusterId().equals(config.getClusterId())) {
+        throw new ConfigException(
+            "backup %s is of cluster %s, but %s describes cluster %s"
+                .formatted(
+                    point.backupName(),
+                    point.manifest().clusterId(),
+                    config.getFile(),
+                    config.getClusterId()));
+      }
+      RestoredStore store = RestoredStore.open(point, group, workDirectory);
+      try {
+        return new BackupRebuildSource(config, point, store);
+      } catch (IOException | RuntimeException failure) {
+        try (store) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  @Override
+  public LogIndex getIndex() {
+    return position.index();
+  }
+
+  @Override
+  public int getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  @Override
+  public String describeResult() {
+    return "from %s, up to index %s. Later writes are lost".formatted(description, getIndex());
+  }
+
+  @Override
+  public void offerImage(MemberName name, Address address, Supplier<HistoryId> historyId) {
+    if (!name.equals(recipient) || !isConnectionUsable()) {
+      this.historyId = historyId;
+      recipient = name;
+      connection =
+          peers
+              .connectChannel(Purpose.IMAGE_UPLOAD, name, address)
+              .thenApply(channel -> {
+                imageServer.accept(channel);
+                return channel;
+              });
+    }
+  }
+
+  /** Throws if the member has rejected the handshake, which another attempt would not change. */
+  private boolean isConnectionUsable() {
+    if (connection != null
+        && connection.state() == Future.State.FAILED
+        && connection.exceptionNow() instanceof HandshakeException rejected) {
+      throw new AdminException(
+          "cannot send the backup to %s: %s".formatted(recipient, rejected.getMessage()));
+    }
+    return connection != null
+        && (!connection.isDone()
+            || (!connection.isCompletedExceptionally() && connection.resultNow().isActive()));
+  }
+
+  private ImageSource openImage() throws IOException {
+    return store.openImage(Objects.requireNonNull(historyId).get());
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (store;
+        peers) {
+      imageServer.close();
+    }
+  }
+}

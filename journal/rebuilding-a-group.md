@@ -1,0 +1,49 @@
+# Rebuilding a group that has lost every log
+
+**Problem.** `force-recover` needed one surviving log. Without one, the operator either restored the whole cluster or gave the group's slots to another group, and the lost group could return and serve them too.
+
+## Where the first log comes from
+
+| Option | Verdict |
+| --- | --- |
+| Run `init` again with a later epoch | A second way to create a history, with its own interruptions. It needs all members, and has none of the checks for a better log. |
+| Rebuild empty, then load the backup through the client port | The group answers with missing records meanwhile, and loses versions and tokens. |
+| Write a volume offline, as `restore-volume` does | Needs a shell on a member's machine and a restart, which a scheduler makes awkward. |
+| **A base log on one running member, then the ordinary forced recovery** | Chosen. The waits, the verification, the epoch and the ballot are the existing ones. |
+
+A command has no address that a replica could dial. It therefore dials the member, and serves the image protocol over that connection; the member's snapshot code is unchanged.
+
+## Which histories it replaces
+
+A history lists its ancestors, but the lost list is unknown. Without a relation, the witness would refuse its volume for good, and a returning volume would block a cold start.
+Collecting ids from the witness and the observers misses any that is down. So the base history lists a reserved id for each lower epoch, which stands for any history of that epoch. That needs no new field on disk or on the wire.
+A rebuild takes two of the 128 epochs that versions have room for. A history of a higher epoch that nobody reported stays unrelated, and its volume is refused with its data intact.
+
+A first version let a base log stay after a real log had turned up. As a successor, it then blocked that log's recovery until an operator emptied its volume. Its holder now gives it up.
+Random seeds then found members that held a history without any log, and so counted for no other. The rebuild now refuses and names them.
+
+## Checks
+
+Five scenarios cover old volumes that return alone and together, a witness, an overlooked log, one that turns up during the command, and an interruption. `RebuildMutationTest` has a mutant for each rule.
+A random fault sends the requests to random members without the command's checks, while the old volumes return. Seeds that lose every log must now end in a rebuild.
+The simulator rebuilds only empty groups; `RebuildGroupTest` covers the upload on real processes.
+
+## Member names
+
+The proposal was to fix the seats' names and delete `replace-member`, because retired names could recover an old membership. A recovery needs matching volumes in a majority of its membership's seats,
+and an empty volume now counts only beside a witness or a declaration. So what remains needs outdated volumes in a majority of the seats, or the declaration of an intact member.
+With fixed names, the same old volumes start under the seats' own names, and every process has the same bytes apart from the names. The fault would be renamed, not removed.
+Renamed groups would need the discovery of names anyway, and a documented command would break. So names stay, and the fault bound counts a retired name as a copy of its seat. No second reader has checked this argument yet.
+
+## A machine that returns
+
+After its member had been replaced elsewhere, a lost machine booted, caught up and displaced the replacement, which exited for good. To the leader this looks like a scheduler's new process beside a zombie.
+
+| Option | Verdict |
+| --- | --- |
+| An outdated volume never displaces | A scheduler's process on such a volume would wait for ever beside a zombie, and a returning machine with an empty disk would still evict. |
+| A new name for each replacement | Works today through `replace-member`, but only if the operator chooses it. |
+| **The leader's address file decides between two running processes** | Chosen. It is the one record of the operator's intent. |
+
+It does not help if the leader's file is outdated, or with a template, which gives both processes one address. The old machine also gets the seat while its replacement does not answer. A restarted replacement then takes it back, and a paused one exits.
+A controller should therefore give a replacement a new name.
