@@ -25,12 +25,15 @@ public final class GatewayLoad {
   private static final int MAX_PENDING_COUNT = 80;
   private static final int MAX_OPERATION_COUNT = 1_500;
   private static final long REDUCED_INTERVAL = 100 * MILLISECOND;
-  private static final int MAX_ATTEMPT_COUNT = 200;
 
   private final Environment environment;
   private final EventLoop loop;
   private final SeededRandom random;
   private final SimulatedGateway gateway;
+
+  /** For the commands before and after the load, which must not fail. */
+  private final SimulatedGateway controlGateway;
+
   private final GatewayOperations operations;
   private final List<GatewayClient> clients = new ArrayList<>();
   private final int clientCount;
@@ -45,15 +48,16 @@ public final class GatewayLoad {
     loop = environment.loop();
     random = environment.random().fork();
     Duration timeout =
-        random.nextBoolean() ? LONG_TIMEOUT : Duration.ofMillis(random.drawLogUniform(150, 1_500));
+        random.nextBoolean() ? LONG_TIMEOUT : Duration.ofMillis(random.drawLogUniform(20, 500));
     Sequencer.Options sequencing =
         new Sequencer.Options(
             random.drawChance(0.2) ? CommandOrder.CONNECTION : CommandOrder.SLOT,
             random.drawLogUniform(1_000, 1 << 20),
             64 << 20);
     environment.trace().recordDecision("plan", () -> sequencing + " with the timeout " + timeout);
-    gateway =
-        new SimulatedGateway(environment, network, new GatewaySettings(null, sequencing), timeout);
+    GatewaySettings settings = new GatewaySettings(null, sequencing);
+    gateway = new SimulatedGateway(environment, network, settings, timeout);
+    controlGateway = new SimulatedGateway(environment, network, settings, LONG_TIMEOUT);
     operations = new GatewayOperations(environment, !timeout.equals(LONG_TIMEOUT));
     clientCount = random.nextInt(1, 6);
     maxPipelineLength = random.drawElement(List.of(2, 8, 30));
@@ -61,7 +65,7 @@ public final class GatewayLoad {
   }
 
   public void createKeys() {
-    operations.listKeys().forEach(key -> executeUntilSuccess("SET", key, ""));
+    operations.listKeys().forEach(key -> requireSuccess("SET", key, ""));
   }
 
   public void start() {
@@ -84,7 +88,7 @@ public final class GatewayLoad {
   public void checkHistory() {
     waitUntil(() -> clients.stream().allMatch(client -> client.getPendingCount() == 0));
     for (AppendHistory history : operations.listHistories()) {
-      history.checkOperations(((Reply.Bulk) executeUntilSuccess("GET", history.getKey())).toText());
+      history.checkOperations(((Reply.Bulk) requireSuccess("GET", history.getKey())).toText());
     }
   }
 
@@ -92,8 +96,9 @@ public final class GatewayLoad {
   public void flushDuringMoves(Runnable moveEnder) {
     loop.runFor(random.nextLong(SECOND));
     Reply reply = executeCommand("FLUSHALL");
+    environment.trace().recordDecision("client", () -> "FLUSHALL gets " + reply);
     moveEnder.run();
-    Reply keyCount = executeUntilSuccess("DBSIZE");
+    Reply keyCount = requireSuccess("DBSIZE");
     boolean isFlushed = reply.equals(Reply.OK);
     environment
         .counters()
@@ -118,7 +123,7 @@ public final class GatewayLoad {
     clients.removeIf(GatewayClient::isClosed);
     int index = random.nextInt(clientCount);
     if (index >= clients.size()) {
-      clients.add(openConnection());
+      clients.add(new GatewayClient(++connectionCount, environment, gateway));
     }
     GatewayClient client = clients.get(Math.min(index, clients.size() - 1));
     if (client.getPendingCount() < MAX_PENDING_COUNT) {
@@ -134,12 +139,8 @@ public final class GatewayLoad {
     }
   }
 
-  private GatewayClient openConnection() {
-    return new GatewayClient(++connectionCount, environment, gateway);
-  }
-
   private Reply executeCommand(String... words) {
-    GatewayClient client = openConnection();
+    GatewayClient client = new GatewayClient(++connectionCount, environment, controlGateway);
     List<Reply> replies = new ArrayList<>();
     client.addCommand(replies::add, words);
     client.flush();
@@ -148,15 +149,10 @@ public final class GatewayLoad {
     return replies.getFirst();
   }
 
-  /** Without faults, a command fails only because a seed's timeout is short. */
-  private Reply executeUntilSuccess(String... words) {
+  private Reply requireSuccess(String... words) {
     Reply reply = executeCommand(words);
-    for (int attemptCount = 1; reply instanceof Reply.SimpleError; attemptCount++) {
-      if (attemptCount == MAX_ATTEMPT_COUNT) {
-        throw new Violation("GatewayRecovers", List.of(words) + " still gets " + reply);
-      }
-      loop.runFor(REDUCED_INTERVAL);
-      reply = executeCommand(words);
+    if (reply instanceof Reply.SimpleError) {
+      throw new Violation("GatewayHidesFaults", List.of(words) + " got " + reply);
     }
     return reply;
   }

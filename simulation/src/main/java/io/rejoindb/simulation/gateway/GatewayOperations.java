@@ -67,8 +67,8 @@ final class GatewayOperations {
       case 0 -> addMultipleRead(client);
       case 1, 2 -> addTransaction(client, history, /* isWatched= */ false);
       case 3, 4 -> addTransaction(client, history, /* isWatched= */ true);
-      case 5 -> addListing(client);
-      case 6, 7, 8, 9, 10, 11 -> addRead(client, history);
+      case 5, 6 -> addListing(client);
+      case 7, 8, 9, 10, 11 -> addRead(client, history);
       default -> addWrite(client, history);
     }
   }

@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.gateway;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -33,14 +34,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections from a gateway to the simulated replicas. Some are reset instead of delivering a
- * request or a reply.
+ * The connections from a gateway to the simulated replicas. Some stall, and some are reset instead
+ * of delivering a request or a reply.
  *
  * <p>All groups use the same addresses, and know each other under one stand-in address. So the
  * handshake selects the group, and the stand-in leads to any of its processes.
  */
 public final class ReplicaNetwork {
   private static final long MAX_LATENCY = 400 * MICROSECOND;
+  private static final long MAX_STALL = 200 * MILLISECOND;
   private static final int SOCKET_BUFFER_BYTES = 1 << 20;
   private static final int NODE_ID_LENGTH = 40;
   private static final Pattern LETTER_NODE_ID = Pattern.compile("(?<=\n)[45][0-9a-f]0{38}(?=\r)");
@@ -54,6 +56,7 @@ public final class ReplicaNetwork {
   private final Map<GroupId, Cluster> clustersByGroup = new TreeMap<>();
   private final List<Link> openLinks = new ArrayList<>();
   private double resetProbability;
+  private double stallProbability;
 
   /** It takes {@code drawn} with the default token window, which exceeds the gateway's timeout. */
   public ReplicaNetwork(Environment environment, GroupLinks links, ServingSettings drawn) {
@@ -81,10 +84,12 @@ public final class ReplicaNetwork {
 
   public void startFaults() {
     resetProbability = random.drawElement(List.of(0.0, 0.005, 0.05));
+    stallProbability = random.drawElement(List.of(0.0, 0.005, 0.05));
   }
 
   public void stopFaults() {
     resetProbability = 0;
+    stallProbability = 0;
   }
 
   /** Returns the gateway's end of a new connection to {@code address}. */
@@ -191,7 +196,8 @@ public final class ReplicaNetwork {
 
       void schedule(Runnable delivery) {
         long now = environment.loop().getTime();
-        lastArrivalTime = Math.max(lastArrivalTime, now + random.nextLong(MAX_LATENCY));
+        long maxDelay = random.drawChance(stallProbability) ? MAX_STALL : MAX_LATENCY;
+        lastArrivalTime = Math.max(lastArrivalTime, now + random.nextLong(maxDelay));
         environment
             .loop()
             .schedule(

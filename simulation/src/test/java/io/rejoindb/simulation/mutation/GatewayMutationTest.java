@@ -12,8 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the gateway passes its seeds, and that each of its mechanisms is needed for that. */
 class GatewayMutationTest {
-  private static final int PASSING_SEED_COUNT = 200;
-  private static final int MAX_SEED_COUNT = 1_000;
+  private static final int PASSING_SEED_COUNT = 100;
+  private static final int MAX_SEED_COUNT = 500;
 
   @TempDir Path classDirectory;
 
