@@ -214,6 +214,7 @@ These follow the changed promises of [outside evidence](outside-evidence.md). No
 | `FaultBound`, `CompoundFaults` | A recovery no longer counts as beyond the bound because of a member on a volume that does not match, unless a witness is damaged too. One fault starts such members. |
 | `RECOVER_BEFORE_OTHER_GROUPS`, `RepeatedForcedRecoveryTest`, `NeighborDiscoveryTest`, `GossipTest` | They required a recovery without the other groups, and now require the wait and its end. Two tests of the deleted 5 s period are gone. |
 | `MisplacedVolumesTest`, the audit's restores, `OutsideWatermarkTest` | The first two also start the observers. The third starts the rolled-back group before them, and its expected failure needs no empty volume. |
+| `SiteTest`, `SeedRangeTest` | The first expects the 12 further messages with which a member asks its observers. The second does not expect the new event `DIVERGED`. |
 | `DivergedVolumeTest` | It requires the group to stop, instead of the volume to be refused. |
 | Mutants `SUPERSEDED_PROCESS_REPORTS`, `RECOVERY_IGNORES_VERIFYING_DONOR`, `LISTED_GENERATION_PREVENTS_SUPERSESSION`, `LOG_DISCARDED_WITH_STORE`, `RECOVERY_PRECEDES_WITNESS_VETO`, `WITNESS_POSITION_IGNORED`, and two for retired names | A new rule also prevents their wrong answer, so they remove it too. `TIMEOUT_REPLACES_OBSERVERS` replaces `RECOVERY_PRECEDES_OTHER_GROUPS`. A forced history with too low an epoch now fails as `Convergence`. |
 

@@ -192,7 +192,8 @@ public final class DataMember implements MemberBehavior {
             shared.leaderContact(),
             shared.events(),
             shared.ports().watermarks(),
-            log);
+            log,
+            timers.getTiming().trustsWitness());
     activation = new PlanActivation(state, shared.events(), log);
   }
 

@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.simulation.scenario.DivergenceRunner;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that each part of the comparison of committed logs is needed. */
 class DivergenceMutationTest {
-  private static final int MAX_SEED_COUNT = 2_000;
 
   @TempDir Path classDirectory;
 
@@ -37,17 +34,18 @@ class DivergenceMutationTest {
     assertThat(runner.apply(caseName, 0L)).contains("ABC").endsWith("report DIVERGED");
   }
 
-  /** A deposed leader's uncommitted entries are no evidence against a later term. */
-  @Test
-  void falseStopIsDetected() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "entry committed in a later term, 'log.getCommitIndex(), \"an observer', 'log.getLastIndex(), \"an observer'",
+    "two trusted witnesses, if (trustsWitness &&, if (false &&",
+  })
+  void falseStopIsDetected(String caseName, String original, String replacement) throws Exception {
     var runner =
         MutantLoader.loadRunner(
-            List.of(new Patch("DivergenceMonitor", "isOfLaterTerm ?", "false ?")), classDirectory);
+            List.of(new Patch("DivergenceMonitor", original, replacement)),
+            classDirectory,
+            DivergenceRunner.class);
 
-    assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS_ALL_CHECKERS, seed))
-                .anyMatch("HealthyGroupsNeverStop"::equals))
-        .isTrue();
+    assertThat(runner.apply(caseName, 0L)).startsWith("HealthyGroupsNeverStop");
   }
 }

@@ -44,7 +44,6 @@ class MutationTest {
   @CsvSource({
     "RECOVERY_HEARS_ALL_BUT_ONE, AcknowledgedWritesSurvive",
     "WITNESS_IS_ALWAYS_TRUSTED, AcknowledgedWritesSurvive",
-    "EMPTY_VOLUME_PROVES_LOSS, AcknowledgedWritesSurvive",
     "WITNESS_POSITION_IGNORED, AcknowledgedWritesSurvive",
     "RECOVERY_PRECEDES_DONOR_OFFERS, AcknowledgedWritesSurvive",
     "ACKNOWLEDGEMENT_PRECEDES_FSYNC, PromisesAreDurable",

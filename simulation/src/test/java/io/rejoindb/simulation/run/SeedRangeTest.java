@@ -54,6 +54,8 @@ class SeedRangeTest {
             .flatMap(Stream::of)
             .filter(key -> key != RarePath.CORRUPTION_FOUND_WHILE_RUNNING) // Too rare for this set.
             .filter(key -> key != Workers.Pool.LONG_READS) // No seed has that much data.
+            .filter(
+                key -> key != Kind.DIVERGED) // A seed ends at a recovery beyond the fault bound.
             .toList();
 
     assertThat(expected).filteredOn(key -> summary.countSeedsWith(key) == 0).isEmpty();

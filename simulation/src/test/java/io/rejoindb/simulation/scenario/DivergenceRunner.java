@@ -22,6 +22,10 @@ public final class DivergenceRunner implements BiFunction<String, Long, String> 
         case "small disk" ->
             new DivergedVolumeTest()
                 .aStoreWithCommittedEntriesThatTheLeaderLacksIsNotDeletedForSpace();
+        case "entry committed in a later term" ->
+            new FalseDivergenceTest().anEntryOfAnEarlierTermMayCommitAfterALeaderThatLackedIt();
+        case "two trusted witnesses" ->
+            new FalseDivergenceTest().oneOfTwoTrustedWitnessesMayHoldAPositionThatNeverCommitted();
         default -> throw new IllegalArgumentException("unknown caseName " + caseName);
       }
       return "";
