@@ -20,4 +20,5 @@ A mark in `group-changes` changes its format. An outdated copy of that file, or 
 
 **Test.** `OutsideWatermarkTest.groupWithOneEmptyVolumeRecoversBeforeAnAddedGroupIsCreated` is expected to fail.
 
-Since every recovery waits for its observers, this also applies to intact volumes, in a cluster whose pending groups hold half of those. The test is now `groupRecoversBeforeAnAddedGroupIsCreated`.
+Since every recovery waits for its observers, this also applies to intact volumes. At first it blocked clusters of two and three groups too, and their slot moves, as an independent test found.
+Those now count an added group only once a ballot lists it. A copy from before that ballot still meets the older observers, which a single group lacks. The test is now `groupRecoversBeforeAnAddedGroupIsCreated`.

@@ -34,6 +34,7 @@ final class ObserverRound {
   private final Consumer<Answers> onFinished;
   private final GroupId group;
   private final Observers observers;
+  private final Observers countedObservers;
   private final WatermarkTable answers;
   private final List<GossipLink> links = new ArrayList<>();
   private final Map<MemberName, GroupId> answeredNames = new HashMap<>();
@@ -59,6 +60,7 @@ final class ObserverRound {
     this.onFinished = onFinished;
     this.group = topology.getOwnGroup();
     this.observers = Observers.choose(topology.getLayout(), group);
+    this.countedObservers = observers.retainCreated(topology::isKnownToBeCreated);
   }
 
   /** Runs {@code onFinished} in a later task, within {@code timeout}. */
@@ -130,8 +132,8 @@ final class ObserverRound {
     ToIntFunction<GroupId> countAnswers =
         observerGroup -> Collections.frequency(answeredNames.values(), observerGroup);
     return syncedWatermark == null
-        ? observers.isReadQuorum(countAnswers)
-        : observers.isWriteQuorum(countAnswers);
+        ? countedObservers.isReadQuorum(countAnswers)
+        : countedObservers.isWriteQuorum(countAnswers);
   }
 
   /** A fetch also waits for the pending requests: any observer may have the latest watermark. */
@@ -152,7 +154,7 @@ final class ObserverRound {
   }
 
   private List<MemberName> listSilentObservers() {
-    return observers.listSeats().stream()
+    return countedObservers.listSeats().stream()
         .flatMap(seat -> topology.listSeatNames(seat).stream())
         .filter(name -> !answeredNames.containsKey(name))
         .distinct()

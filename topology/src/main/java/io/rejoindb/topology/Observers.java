@@ -4,6 +4,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,6 +66,17 @@ record Observers(List<GroupId> groups, List<GroupId> seniorGroups, int groupSize
         .distinct()
         .limit(idLimit - 1)
         .mapToObj(offset -> new GroupId((group.value() + 1 + offset) % idLimit));
+  }
+
+  /**
+   * Returns the observers that count in quorums. An added group may not have been started yet, so
+   * it counts only once {@code isCreated} accepts it, or if it is a senior group.
+   */
+  Observers retainCreated(Predicate<GroupId> isCreated) {
+    return new Observers(
+        groups.stream().filter(isCreated.or(seniorGroups::contains)).toList(),
+        seniorGroups,
+        groupSize);
   }
 
   List<Neighbors.Position> listSeats() {

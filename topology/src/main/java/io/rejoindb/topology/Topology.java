@@ -146,6 +146,14 @@ public final class Topology {
     return ownClaims;
   }
 
+  /**
+   * Returns whether {@code group} is an initial one, or a ballot in this replica's log lists it.
+   */
+  boolean isKnownToBeCreated(GroupId group) {
+    return group.value() < layout.getDimensions().groupCount()
+        || ownership.ballotState().groups().contains(group);
+  }
+
   /** Takes the ownership that this replica has applied. Any thread may call it. */
   public synchronized void setOwnership(SlotOwnership applied) {
     ownership = applied;

@@ -2,7 +2,10 @@ package io.rejoindb.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.BallotState;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.Lineage;
@@ -100,6 +103,33 @@ class WatermarkSyncTest {
 
     assertThat(replicas.getFirst().agent.listKnownWatermarks())
         .containsExactlyInAnyOrder(recovered, WATERMARK);
+  }
+
+  @Test
+  void addedGroupsCountOnlyOnceABallotListsThem() throws IOException {
+    attachFile(3, Runnable::run);
+    attachFile(4, Runnable::run);
+    Topology topology = replicas.getFirst().topology;
+    ClusterLayout grown = LAYOUT.withAddedGroups(2);
+    topology.refreshConfiguration(grown);
+
+    assertThat(syncWatermark(WATERMARK).hasQuorum()).isTrue();
+    assertThat(fetchWatermarks().hasQuorum()).isTrue();
+
+    topology.setOwnership(
+        SlotOwnership.createInitial(LAYOUT.getInitialSlots(GROUP))
+            .withBallotState(BallotState.NONE.withAssignment(GroupList.ofLayout(grown))));
+
+    assertThat(syncWatermark(WATERMARK).hasQuorum()).isFalse();
+    assertThat(fetchWatermarks().awaitedObservers()).hasSize(6);
+  }
+
+  private Answers fetchWatermarks() {
+    CompletableFuture<Answers> result = new CompletableFuture<>();
+    replicas.getFirst().agent.fetchWatermarks(TIMEOUT, result::complete);
+    network.advanceTime(TIMEOUT);
+    assertThat(result).isDone();
+    return result.join();
   }
 
   private WatermarkFile attachFile(int replicaIndex, Executor blockingExecutor) throws IOException {
