@@ -53,6 +53,7 @@ final class MoveRun {
   private final boolean losesReturningSlots;
   private final double aimProbability;
   private final List<Participant> participants = new ArrayList<>();
+private boolean hasStartedFaults;
 
   MoveRun(Environment environment, RunProfile profile, Checkers.Scope scope, boolean hasBackups) {
     this.environment = environment;
@@ -149,7 +150,8 @@ final class MoveRun {
     if (random.drawChance(0.8)) {
       ballots.requireConfirmation();
     }
-    participants.forEach(each -> each.faults.start());
+    hasStartedFaults = true;
+participants.forEach(each -> each.faults.start());
     ballots.setMistakeProbability(random.drawElement(List.of(0.0, 0.03, 0.15)));
     operator.start();
     for (int count = plan.faults().faultCount(); count > 0; count--) {
@@ -164,6 +166,7 @@ final class MoveRun {
 
   /** Aims requests, commands and faults at a step of a move, which {@code leader} is proposing. */
   private void aimAtStep(Participant proposer, ReplicaProcess leader, SlotOwnership ownership) {
+if (!hasStartedFaults) { return; }
     proposer.group.environment().trace().recordDecision(leader, () -> "proposes " + ownership);
     ownership.moves().forEach(move -> environment.counters().increment(move.step()));
     proposer.workload.aimRequests(leader);
