@@ -41,6 +41,11 @@ class GatewayMutationTest {
           the slot map is trusted ~ SurveyRequest ~ if (missingSlots.isEmpty()) { ~ if (missingSlots.isEmpty() || results.size() > 1) { ~ GatewayCoversAllSlots
           a scan ends with its group ~ ScanRequest ~ cursor = page.cursor(); ~ cursor = keys.size() < requestedCount ? 0 : page.cursor(); ~ GatewayCoversAllSlots
           a refused flush counts as done ~ FlushRequest ~ !haveSlotsChanged && outcome ~ haveSlotsChanged || outcome ~ GatewayCoversAllSlots
+          each attempt has a new token ~ client.Call ~ if (token == null) { ~ if (true) { ~ GatewayWritesApplyOnce
+          a token is dropped in a slot move ~ client.Call ~ lastFailure = new ErrorReplyException(error); ~ token = null; ~ GatewayWritesApplyOnce
+          a batch runs in reverse ~ BatchCommands ~ long replyBytes = 0; ~ long replyBytes = 0; steps = steps.reversed(); ~ GatewayKeepsOrder
+          a stamp has no version ~ WatchStamps ~ Long.toString(version) ~ "1" ~ GatewayWatchHolds
+          a page passes another group's slots ~ ScanCommands ~ served.toBits().nextClearBit(servedSlot) ~ served.toBits().length() ~ GatewayCoversAllSlots
           """)
   void mutantGivesAWrongAnswer(
       String description, String className, String original, String replacement, String invariant)
