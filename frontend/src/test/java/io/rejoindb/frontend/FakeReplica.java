@@ -18,7 +18,7 @@ import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.records.execution.ServingPort;
+import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.storage.state.StateStore;
 import io.rejoindb.transport.NettyTaskLoop;

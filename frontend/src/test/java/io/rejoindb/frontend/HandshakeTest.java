@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeTest extends FrontendTestBase {
@@ -249,6 +250,25 @@ class HandshakeTest extends FrontendTestBase {
     server.connect().call("SET b 2");
     assertThat(client.call("GET b")).matches("\\[watermark, 0, " + history + "\\.3, 0, 3]");
     assertThat(client.receiveReply()).isEqualTo(Reply.bulk("2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READ_ONLY, RJ.BATCH_RO b DO 2 GET b, true",
+    "READ_ONLY, RJ.EXEC_RO b DO 2 GET b, true",
+    "READ_ONLY, RJ.OWNED b DBSIZE, true",
+    "READ_ONLY, RJ.BATCH b DO 2 INCR b, false",
+    "READ_ONLY, RJ.EXEC b DO 2 INCR b, false",
+    "APPLICATION, RJ.BATCH b DO 2 INCR b, true",
+    "APPLICATION, RJ.FLUSH b 0-8191 token, false",
+    "ADMINISTRATOR, RJ.FLUSH b 0-8191 token, true"
+  })
+  void routerCommandsNeedTheRoleOfWhatTheyRun(AccessRole role, String command, boolean isPermitted)
+      throws IOException {
+    startLeader();
+    assertThat(client.call("AUTH " + role.getUserName() + " " + getPassword(role))).isEqualTo("OK");
+
+    assertThat(client.call(command).startsWith("-NOPERM")).isEqualTo(!isPermitted);
   }
 
   private String getPassword(AccessRole role) {

@@ -3,7 +3,7 @@ package io.rejoindb.records;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.AgreedTime;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.store.rocks.MemoryPlan;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.rejoindb.records;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Executor;

@@ -11,7 +11,7 @@ import io.rejoindb.config.ballot.BallotGoal;
 import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.moves.BallotReply;
 import io.rejoindb.records.moves.MoveRequest;
 import java.time.Duration;

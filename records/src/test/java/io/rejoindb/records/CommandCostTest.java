@@ -3,7 +3,7 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.platform.memory.MemoryBudget;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.resp.Reply;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

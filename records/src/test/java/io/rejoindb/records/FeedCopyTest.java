@@ -12,7 +12,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.platform.memory.Reservation;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.feed.BatchBuilder;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.ChangeBatch;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.feed.FeedCursor;
 import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.keyspace.Timeline;

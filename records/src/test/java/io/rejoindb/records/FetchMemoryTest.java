@@ -8,7 +8,7 @@ import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;

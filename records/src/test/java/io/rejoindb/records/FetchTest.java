@@ -2,7 +2,7 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.platform.memory.MemoryUse;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.records.request.ClientWatermark;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.WatchSet;

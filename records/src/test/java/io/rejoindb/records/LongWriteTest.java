@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.WatchSet;
 import io.rejoindb.records.row.ChunkedValue;

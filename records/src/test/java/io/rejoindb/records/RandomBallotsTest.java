@@ -13,7 +13,7 @@ import io.rejoindb.config.ballot.BallotGoal;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.store.RowFamily;
 import java.util.ArrayList;

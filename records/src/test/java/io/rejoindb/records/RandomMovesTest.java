@@ -6,7 +6,7 @@ import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;

@@ -13,7 +13,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.LocalDisk;
-import io.rejoindb.records.execution.ServingPort;
+import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.storage.state.StateStore;

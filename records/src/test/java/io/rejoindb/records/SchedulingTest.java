@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.platform.memory.Reservation;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.List;

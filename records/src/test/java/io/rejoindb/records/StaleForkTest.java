@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.platform.memory.MemoryBudget;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.type.hash.HashType;

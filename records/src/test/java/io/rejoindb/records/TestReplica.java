@@ -16,7 +16,7 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.disk.LocalDisk;
-import io.rejoindb.records.execution.ServingPort;
+import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.storage.state.StateStore;
 import io.rejoindb.store.RowCursor;

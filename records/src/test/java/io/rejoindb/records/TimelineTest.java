@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.SteppedCluster.Group;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.platform.memory.MemoryBudget;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.records.execution.Workers;
-import io.rejoindb.records.execution.WriterHandle;
+import io.rejoindb.records.execution.session.Workers;
+import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.SlotRows;
 import java.time.Duration;
 import java.util.ArrayList;

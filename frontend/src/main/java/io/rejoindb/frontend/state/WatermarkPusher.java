@@ -5,7 +5,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.connection.session.PushMessage;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.records.execution.CommittedState;
+import io.rejoindb.records.execution.session.CommittedState;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.resp.Reply;

@@ -1,6 +1,10 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.read.ReadBarrier;
+import io.rejoindb.records.execution.session.SessionContext;
+import io.rejoindb.records.execution.write.WriteExecutor;
+import io.rejoindb.records.execution.write.WriterHandle;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;

@@ -1,6 +1,12 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.read.ReadTurn;
+import io.rejoindb.records.execution.read.SnapshotReads;
+import io.rejoindb.records.execution.session.MeteredRows;
+import io.rejoindb.records.execution.session.Workers;
+import io.rejoindb.records.execution.write.WriteQueue;
+import io.rejoindb.records.execution.write.WriteResult;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.request.InternalRequests;
 import io.rejoindb.records.request.Request;

@@ -2,6 +2,8 @@ package io.rejoindb.records.execution;
 
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.write.WriteQueue;
+import io.rejoindb.records.execution.write.WriteResult;
 import io.rejoindb.records.request.Request;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -1,5 +1,8 @@
 package io.rejoindb.records.execution;
 
+import io.rejoindb.records.execution.read.ReadTurn;
+import io.rejoindb.records.execution.session.MeteredRows;
+import io.rejoindb.records.execution.session.WorkLimitException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.ReadTime;

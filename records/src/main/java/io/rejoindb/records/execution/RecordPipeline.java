@@ -1,6 +1,7 @@
 package io.rejoindb.records.execution;
 
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.read.FeedRead;
 import io.rejoindb.records.request.Request;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;

@@ -4,11 +4,14 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.session.ServingOptions;
+import io.rejoindb.records.execution.session.ServingPort;
+import io.rejoindb.records.execution.session.SessionContext;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.store.state.RowStore;
 import java.io.IOException;
 import java.util.UUID;
@@ -22,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * has no reference to a core and only reads the store, so its entries can go nowhere. Thread-safe.
  */
 public final class ShadowService {
-  /** No leader has this term. */
-  static final Term TERM = new Term(0);
 
   private static final History HISTORY = History.createInitial(new HistoryId(new UUID(0, 0)));
 
@@ -62,7 +63,9 @@ public final class ShadowService {
     RowStore store = storeSupplier.get();
     if (store != null) {
       requests.startServing(
-          new ServingSession(sessionCount.incrementAndGet(), HISTORY, TERM, LogIndex.ZERO), store);
+          new ServingSession(
+              sessionCount.incrementAndGet(), HISTORY, SessionContext.SHADOW_TERM, LogIndex.ZERO),
+          store);
     }
   }
 

@@ -1,6 +1,6 @@
 package io.rejoindb.records.moves;
 
-import io.rejoindb.records.execution.WriteThrottle;
+import io.rejoindb.records.execution.write.WriteThrottle;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -3,7 +3,7 @@ package io.rejoindb.records.moves;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.records.execution.WriterHandle;
+import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotExpiryScan;
 import io.rejoindb.store.RowKey;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.records.execution.WriterHandle;
+import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import java.util.List;

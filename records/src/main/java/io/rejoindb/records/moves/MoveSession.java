@@ -8,7 +8,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
-import io.rejoindb.records.execution.WriterHandle;
+import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
 import java.util.List;

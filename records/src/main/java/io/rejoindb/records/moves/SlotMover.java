@@ -7,7 +7,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.execution.RequestService;
-import io.rejoindb.records.execution.WriterHandle;
+import io.rejoindb.records.execution.write.WriterHandle;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.rejoindb.records.routing;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.RecordPipeline;
-import io.rejoindb.records.execution.WriteResult;
+import io.rejoindb.records.execution.write.WriteResult;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.resp.Reply;

@@ -3,7 +3,7 @@ package io.rejoindb.records.routing;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.records.execution.SessionContext;
+import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
 import io.rejoindb.resp.Reply;

@@ -30,7 +30,7 @@ import io.rejoindb.frontend.Frontend;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
-import io.rejoindb.records.execution.ServingPort;
+import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.balance.LeaderBalancer;

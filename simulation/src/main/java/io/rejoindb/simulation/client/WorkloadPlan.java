@@ -5,7 +5,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.frontend.FrontendOptions;
-import io.rejoindb.records.execution.ServingOptions;
+import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.model.ModelState;

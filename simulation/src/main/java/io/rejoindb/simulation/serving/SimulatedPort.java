@@ -12,7 +12,7 @@ import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
-import io.rejoindb.records.execution.ServingPort;
+import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.Cluster;

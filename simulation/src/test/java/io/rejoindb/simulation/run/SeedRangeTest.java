@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.consensus.status.ReplicaEvent.Kind;
-import io.rejoindb.records.execution.Workers;
+import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.simulation.client.ReplyKind;
 import io.rejoindb.simulation.control.MoveOperator;
 import io.rejoindb.simulation.fault.FaultKind;

@@ -1,0 +1,2 @@
+/** The confirmation of reads, and their execution on workers. */
+package io.rejoindb.records.execution.read;

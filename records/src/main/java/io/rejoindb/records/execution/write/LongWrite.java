@@ -1,0 +1,130 @@
+package io.rejoindb.records.execution.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.records.execution.session.MeteredRows;
+import io.rejoindb.records.execution.session.SessionContext;
+import io.rejoindb.records.execution.session.WorkLimitException;
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.VersionEpochs;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.records.request.SlotScope;
+import io.rejoindb.resp.RequestDecoder;
+import java.util.BitSet;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request of the write executor that is too long for its loop, and its latest attempt in a fork.
+ */
+final class LongWrite {
+  /** The most work of an attempt without a permit. It takes a few hundred milliseconds. */
+  private static final long MAX_WORK_BYTES_WITHOUT_PERMIT = 128 << 20;
+
+  private static final int MIN_VERSION_COUNT = 256;
+
+  /** Far more than a request uses, but one reservation alone does not make other writes wait. */
+  private static final long MAX_VERSION_COUNT = VersionEpochs.MAX_UNCOMMITTED_VERSION_COUNT * 3 / 4;
+
+  final WriteQueue queue;
+  final BitSet slots;
+  final BitSet valueSlots;
+  final boolean listsOtherKeys;
+  private final Request request;
+  private final Semaphore unlimitedWorkPermits;
+
+  /** Is set from the start of an attempt until its result has been used. */
+  @Nullable KeyspaceFork fork;
+
+  boolean isOnWorker;
+  boolean hasStagedResults;
+  int conflictCount;
+
+  /** How far ahead of the logged clock an attempt runs. It is 0 until a repeat meets an expiry. */
+  long leadMillis;
+
+  /** Whether the finished attempt waits until the time at which it ran. */
+  boolean isWaitingForClock;
+
+  boolean hasWaitedForClock;
+
+  /** What has been added to the attempt's replies to {@code DBSIZE}. */
+  long addedKeyCount;
+
+  private volatile boolean isCancelled;
+
+  /** Written by the worker before it hands the request back. */
+  private boolean isAborted;
+
+  private boolean hasPermit;
+
+  LongWrite(WriteQueue queue, Semaphore unlimitedWorkPermits) {
+    this.queue = queue;
+    this.unlimitedWorkPermits = unlimitedWorkPermits;
+    request = queue.getFirstRequest();
+    slots = request.listSlots();
+    valueSlots = request.listValueSlots();
+    listsOtherKeys = request.getScope().otherSlots() == SlotScope.Access.LISTS_KEYS;
+  }
+
+  /** After a conflict, an attempt keeps other writes off its slots. */
+  boolean holdsLock() {
+    return conflictCount > 0 && fork != null;
+  }
+
+  /** Exceeding the reserved versions counts as a conflict, so each conflict raises their number. */
+  long estimateVersionCount() {
+    long firstCount =
+        MIN_VERSION_COUNT + request.getSizeBytes() / RequestDecoder.ARGUMENT_OVERHEAD_BYTES;
+    return Math.min(firstCount << (2 * conflictCount), MAX_VERSION_COUNT);
+  }
+
+  /** Returns {@code time}, with a lower bound of at most the time at which the attempt ran. */
+  AgreedTime limitTime(AgreedTime time) {
+    return new AgreedTime(
+        Math.min(time.reachedMillis(), requireNonNull(fork).getClockMillis()),
+        time.currentMillis());
+  }
+
+  /** Makes a running attempt end soon. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  /** Returns whether the last attempt ended without a result. */
+  boolean isAborted() {
+    return isAborted;
+  }
+
+  /** Returns whether the request had a permit. It must not be on a worker. */
+  boolean releasePermit() {
+    if (hasPermit) {
+      unlimitedWorkPermits.release();
+    }
+    return hasPermit;
+  }
+
+  private boolean mustStop(long workBytes) {
+    if (isCancelled || workBytes <= MAX_WORK_BYTES_WITHOUT_PERMIT) {
+      return isCancelled;
+    }
+    hasPermit = hasPermit || unlimitedWorkPermits.tryAcquire();
+    return !hasPermit || request.isAbandoned();
+  }
+
+  /** Executes the request in {@link #fork}. Runs on a worker. */
+  void executeAttempt(SessionContext context) {
+    isAborted = true;
+    var _ =
+        context.tryReadSnapshot(snapshot -> {
+          MeteredRows rows = new MeteredRows(snapshot, this::mustStop);
+          try {
+            request.execute(requireNonNull(fork).openWriter(rows));
+            isAborted = false;
+          } catch (WorkLimitException _) {
+            // The request is refused, or waits for a permit.
+          }
+        });
+  }
+}
