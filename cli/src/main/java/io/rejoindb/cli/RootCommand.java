@@ -51,6 +51,7 @@ import io.rejoindb.platform.disk.VolumeLockedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -222,7 +223,8 @@ public final class RootCommand {
       case NoSuchFileException _ -> failure.getMessage() + ": no such file or directory";
       case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
       case FileAlreadyExistsException _ -> failure.getMessage() + ": a file already exists there";
-      case DiskFullException _, VolumeLockedException _ -> String.valueOf(failure.getMessage());
+      case BindException _, DiskFullException _, VolumeLockedException _ ->
+          String.valueOf(failure.getMessage());
       default -> failure.toString();
     };
   }

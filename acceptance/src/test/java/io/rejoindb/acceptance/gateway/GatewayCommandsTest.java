@@ -49,6 +49,8 @@ class GatewayCommandsTest {
     assertThat(
             client.call("RJ.ONCE a a RJ.TXN b IF a VALUE EQ 1 DO 3 SET e a DO 4 RJ.RANGE  AFTER e"))
         .matches("\\[1, \\[OK, \\[nil, \\[\\[\\{c}d, \\d+, 2]]]]]");
+    assertThat(client.sendPipeline("SET  ", "GETDEL ", "RPUSH l 1", "LMPOP 2 m l LEFT"))
+        .containsExactly("OK", "", "1", "[l, [1]]");
     assertThat(client.call("GET e")).isEqualTo("a");
     assertThat(client.call("RJ.TXN a DO 9 GET a")).startsWith("ERR the count of DO");
     assertThat(client.sendPipeline("RJ.OWNED a DBSIZE", "RJ.ONCE a t RJ.BATCH a DO 2 GET a"))

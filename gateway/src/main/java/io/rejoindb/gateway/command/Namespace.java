@@ -84,8 +84,12 @@ public final class Namespace {
   }
 
   /** Puts every key of a command, and of those that it runs, into this database. */
-  KeyedCommand rewriteCommand(CommandSpec spec, byte[][] words) {
-    // Nested commands are ranges of the same words, so a word's identity gives its position.
+  KeyedCommand rewriteCommand(CommandSpec spec, byte[][] clientWords) {
+    // Nested commands are ranges of the same words, so a word's identity gives its position. The
+    // decoder returns one array for all empty words.
+    byte[][] words = new byte[clientWords.length][];
+    Arrays.setAll(
+        words, index -> clientWords[index].length == 0 ? new byte[0] : clientWords[index]);
     IdentityHashMap<byte[], byte[]> replacements = new IdentityHashMap<>(4);
     UnaryOperator<Reply> replyMapper = collectReplacements(spec, words, replacements);
     byte[][] rewritten = new byte[words.length][];
@@ -93,7 +97,10 @@ public final class Namespace {
     return new KeyedCommand(spec, rewritten, replyMapper);
   }
 
-  /** Returns the mapper of the command's reply. */
+  /**
+   * Returns the mapper of the command's reply. A command needs a case here if its reply names a
+   * key, or if it has a key outside {@link CommandSpec#listKeys}.
+   */
   private UnaryOperator<Reply> collectReplacements(
       CommandSpec spec, byte[][] words, IdentityHashMap<byte[], byte[]> replacements) {
     Consumer<byte[]> keyVisitor = key -> replacements.put(key, addPrefix(key));
@@ -115,6 +122,7 @@ public final class Namespace {
         replaceAfterKey(arguments, replacements);
         yield this::mapRangeReply;
       }
+      case "lmpop", "zmpop" -> this::mapPopReply;
       case "copy" -> {
         replaceTargetDatabase(arguments, replacements);
         yield UnaryOperator.identity();
@@ -146,6 +154,12 @@ public final class Namespace {
   private static Reply mapTransactionReply(List<UnaryOperator<Reply>> stepMappers, Reply reply) {
     return reply instanceof Reply.Array(List<Reply> fields)
         ? Reply.array(fields.get(0), KeyedCommand.mapReplies(stepMappers, fields.get(1)))
+        : reply;
+  }
+
+  private Reply mapPopReply(Reply reply) {
+    return reply instanceof Reply.Array(List<Reply> fields)
+        ? Reply.array(removePrefix(fields.get(0)), fields.get(1))
         : reply;
   }
 

@@ -48,8 +48,10 @@ public final class Sequencer {
    *
    * @param maxHeldReplyBytes beyond it, only the oldest request proceeds
    * @param maxReplyBytes beyond it, a reply is replaced by an error
+   * @param timeoutNanos after how long the {@link Upstream} fails a call
    */
-  public record Options(CommandOrder order, long maxHeldReplyBytes, long maxReplyBytes) {}
+  public record Options(
+      CommandOrder order, long maxHeldReplyBytes, long maxReplyBytes, long timeoutNanos) {}
 
   private static final int INITIAL_CALL_LIMIT = 128;
   private static final int MAX_CALL_LIMIT = 1_024;
@@ -376,7 +378,7 @@ public final class Sequencer {
   private void acceptReply(SlotQueue queue, Reply reply) {
     Upstream upstream = queue.getUpstream();
     finishCall(queue, reply);
-    if (Failures.isFailure(reply)) {
+    if (Failures.isFailure(reply) && loop.getNanos() - queue.sentNanos >= options.timeoutNanos) {
       failUnsentCommands(upstream, queue.slot);
     }
   }

@@ -33,6 +33,7 @@ import io.rejoindb.http.HttpChannelInitializer;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.TransportSecurity;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -67,7 +68,9 @@ final class Gateway {
   Gateway(ClusterConfig config, GatewayOptions options, Consumer<AuditEvent> auditOutput) {
     this.config = config;
     this.options = options;
-    settings = GatewaySettings.create(options.namespace(), options.order(), options.threadCount());
+    settings =
+        GatewaySettings.create(
+            options.namespace(), options.order(), options.timeout(), options.threadCount());
     addresses = AddressBook.open(config, options.addressFile());
     host = resolveHost(options.listenAddress());
     security = TransportSecurity.create(config);
@@ -189,7 +192,7 @@ final class Gateway {
 
   private Channel awaitBinding(ChannelFuture binding, int portNumber) throws IOException {
     if (!binding.awaitUninterruptibly().isSuccess()) {
-      throw new IOException(
+      throw new BindException(
           "cannot listen on %s: %s"
               .formatted(
                   new Address(options.listenAddress().host(), portNumber),

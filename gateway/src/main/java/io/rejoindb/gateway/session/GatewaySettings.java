@@ -3,6 +3,7 @@ package io.rejoindb.gateway.session;
 import io.rejoindb.gateway.command.Namespace;
 import io.rejoindb.gateway.ordering.CommandOrder;
 import io.rejoindb.gateway.ordering.Sequencer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,14 @@ public record GatewaySettings(@Nullable Namespace namespace, Sequencer.Options s
 
   /** Derives the limit on a reply from the heap: each loop may be decoding one. */
   public static GatewaySettings create(
-      @Nullable Namespace namespace, CommandOrder order, int loopCount) {
+      @Nullable Namespace namespace, CommandOrder order, Duration timeout, int loopCount) {
     long maxReplyBytes = Runtime.getRuntime().maxMemory() / 8 / loopCount;
     return new GatewaySettings(
         namespace,
         new Sequencer.Options(
-            order, MAX_HELD_REPLY_BYTES, Math.max(maxReplyBytes, 3 * MAX_HELD_REPLY_BYTES)));
+            order,
+            MAX_HELD_REPLY_BYTES,
+            Math.max(maxReplyBytes, 3 * MAX_HELD_REPLY_BYTES),
+            timeout.toNanos()));
   }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class SequencerTest {
   private static final int MAX_HELD_BYTES = 10_000;
   private static final int MAX_REPLY_BYTES = 100_000;
+  private static final long TIMEOUT_NANOS = 1_000;
   private static final Reply ONE = Reply.integer(1);
   private static final Reply TIMED_OUT = Failures.createUnknownOutcome("timed out");
 
@@ -80,6 +81,21 @@ class SequencerTest {
     sequencer.setIndependentWrites(true);
     answerCall("GET a", ONE);
     assertThat(listCalls()).containsExactly("INCR a");
+  }
+
+  @Test
+  void onlyATimeoutFailsTheCommandsThatWaitForTheSameGroup() {
+    sendPipeline("HGETALL a");
+    sendPipeline("GET a");
+    answerCall("HGETALL a", Failures.createNotApplied("the reply is too large"));
+    sendPipeline("INCR a");
+    assertThat(listCalls()).containsExactly("GET a");
+
+    environment.nanos += TIMEOUT_NANOS;
+    answerCall("GET a", Failures.createNotApplied("timed out"));
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies).hasSize(3).allMatch(Failures::isFailure);
   }
 
   @Test
@@ -152,7 +168,7 @@ class SequencerTest {
         environment,
         environment,
         budget.openAccount(MemoryUse.REPLIES).createReservation(),
-        new Sequencer.Options(order, MAX_HELD_BYTES, MAX_REPLY_BYTES));
+        new Sequencer.Options(order, MAX_HELD_BYTES, MAX_REPLY_BYTES, TIMEOUT_NANOS));
   }
 
   private void sendPipeline(String... commands) {
@@ -185,6 +201,7 @@ class SequencerTest {
     final Map<String, Consumer<Reply>> callbacksByCall = new LinkedHashMap<>();
     final Queue<Runnable> tasks = new ArrayDeque<>();
     boolean canAcceptReply = true;
+    long nanos;
 
     /** A call is named by its words, without the routing key of a batch. */
     @Override
@@ -212,7 +229,7 @@ class SequencerTest {
 
     @Override
     public long getNanos() {
-      return 0;
+      return nanos;
     }
 
     @Override

@@ -53,7 +53,8 @@ public final class GatewayLoad {
         new Sequencer.Options(
             random.drawChance(0.2) ? CommandOrder.CONNECTION : CommandOrder.SLOT,
             random.drawLogUniform(1_000, 1 << 20),
-            64 << 20);
+            64 << 20,
+            timeout.toNanos());
     environment.trace().recordDecision("plan", () -> sequencing + " with the timeout " + timeout);
     GatewaySettings settings = new GatewaySettings(null, sequencing);
     gateway = new SimulatedGateway(environment, network, settings, timeout);
