@@ -39,5 +39,8 @@ The profile `BACKUPS` runs `ArchiveSupervisor`, `GroupArchiver`, `ArchiveRespond
 | Finding | Cause | Fix |
 | --- | --- | --- |
 | A backup had a forced history as the confirmed owner of its slots. | The store shows a history as unconfirmed only after its first data entry. A leader reports its ownership as current before that. | A copy must have that entry. |
+| The checker rejected an archived entry as never committed. | It learned of commits when a member applied them. A leader with a stalled disk serves an entry to the archiver before that. | The checker compares the two in either order. |
+
+In 571 seeds after the ballot had replaced claims, 15,677 accepted restores broke no rule. Four seeds ended early on the invariants of slot ownership.
 
 Ten mutants are found. An eleventh, in which a gap does not ask for a backup, survived 1,000 seeds: the periodic verification finds the gap and asks for one.
