@@ -174,6 +174,8 @@ public final class GossipAgent implements OutsideWatermarks {
       case Claims _ -> {}
       case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);
+      // A removed group refills no lost watermark, so an answer could let its old volumes serve.
+      case WatermarkRequest(var group) when topology.getLayout().isRemoved(group) -> {}
       case WatermarkRequest(var group) ->
           link.send(new Watermarks(watermarkStore.getForGroup(group)));
     }

@@ -124,6 +124,17 @@ class WatermarkSyncTest {
     assertThat(fetchWatermarks().awaitedObservers()).hasSize(6);
   }
 
+  @Test
+  void observersDoNotAnswerAGroupThatWasRemoved() {
+    assertThat(fetchWatermarks().hasQuorum()).isTrue();
+
+    replicas.stream()
+        .filter(replica -> !replica.topology.getOwnGroup().equals(GROUP))
+        .forEach(replica -> replica.topology.refreshConfiguration(LAYOUT.withoutGroup(GROUP)));
+
+    assertThat(fetchWatermarks().hasQuorum()).isFalse();
+  }
+
   private Answers fetchWatermarks() {
     CompletableFuture<Answers> result = new CompletableFuture<>();
     replicas.getFirst().agent.fetchWatermarks(TIMEOUT, result::complete);

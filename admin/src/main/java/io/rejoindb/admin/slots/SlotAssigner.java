@@ -154,6 +154,12 @@ public final class SlotAssigner {
   private BallotCoordinator.Outcome runBallot(BallotGoal goal) {
     BallotCoordinator coordinator = new BallotCoordinator(goal, UUID.randomUUID());
     while (true) {
+      if (coordinator.getPhase() == BallotCoordinator.Phase.LOCK) {
+        // Before the first ballot only gossip names a group that the files lack. Each group now has
+        // a leader to ask.
+        OwnershipSurvey.surveyGroups(client, coordinator.getRequests().keySet())
+            .checkLayoutIsCurrent(client);
+      }
       SortedMap<GroupId, BallotRequest> requests = coordinator.getRequests();
       List<Answer> answers =
           Parallel.map(

@@ -369,6 +369,19 @@ class SlotOperationsTest {
   }
 
   @Test
+  void locksNoGroupIfALeaderLearnsOfAGroupThatTheFilesLack() {
+    cluster.acceptsAction =
+        _ -> {
+          cluster.slotUsage = new SlotUsageReport(4, List.of());
+          return true;
+        };
+
+    assertThatThrownBy(() -> SlotAssigner.assignSlots(cluster.client, createPoller()))
+        .hasMessageContaining("group-changes is outdated");
+    assertThat(source.slots.ownership().canMoveSlots()).isTrue();
+  }
+
+  @Test
   void locksNoGroupWhileOneHasNoLeader() {
     cluster.setLeader(TARGET, null);
 

@@ -49,8 +49,11 @@ public final class BallotOperator {
   /** Each ballot has steps at which another can start, so their number needs a limit. */
   private int remainingNeedlessCount = 8;
 
-/** Whether every log that a forced recovery can choose lists the groups. Else only a current file does. */
-private boolean isLayoutLogged;
+  /**
+   * Whether every log that a forced recovery can choose lists the groups. Else only a current file
+   * does.
+   */
+  private boolean isLayoutLogged;
 
   public BallotOperator(Environment environment, GroupLinks links) {
     this.environment = environment;
@@ -83,8 +86,9 @@ private boolean isLayoutLogged;
       if (environment.loop().getTime() > deadline) {
         throw new Violation("BallotsEnd", "a group stays locked or unconfirmed");
       }
-      environment.loop().runFor(POLL_INTERVAL); }
-isLayoutLogged = true;
+      environment.loop().runFor(POLL_INTERVAL);
+    }
+    isLayoutLogged = true;
   }
 
   boolean isIdle() {
@@ -188,7 +192,7 @@ isLayoutLogged = true;
         throw new Violation("BallotsNeedNoChoice", outcome.toString());
       }
       boolean isAssigned = outcome instanceof BallotCoordinator.Outcome.Assigned;
-      
+
       environment
           .counters()
           .increment(isAssigned ? Event.BALLOT_ASSIGNED : Event.BALLOT_SUPERSEDED);

@@ -53,7 +53,7 @@ final class MoveRun {
   private final boolean losesReturningSlots;
   private final double aimProbability;
   private final List<Participant> participants = new ArrayList<>();
-private boolean hasStartedFaults;
+  private boolean hasStartedFaults;
 
   MoveRun(Environment environment, RunProfile profile, Checkers.Scope scope, boolean hasBackups) {
     this.environment = environment;
@@ -151,7 +151,7 @@ private boolean hasStartedFaults;
       ballots.requireConfirmation();
     }
     hasStartedFaults = true;
-participants.forEach(each -> each.faults.start());
+    participants.forEach(each -> each.faults.start());
     ballots.setMistakeProbability(random.drawElement(List.of(0.0, 0.03, 0.15)));
     operator.start();
     for (int count = plan.faults().faultCount(); count > 0; count--) {
@@ -166,7 +166,9 @@ participants.forEach(each -> each.faults.start());
 
   /** Aims requests, commands and faults at a step of a move, which {@code leader} is proposing. */
   private void aimAtStep(Participant proposer, ReplicaProcess leader, SlotOwnership ownership) {
-if (!hasStartedFaults) { return; }
+    if (!hasStartedFaults) {
+      return;
+    }
     proposer.group.environment().trace().recordDecision(leader, () -> "proposes " + ownership);
     ownership.moves().forEach(move -> environment.counters().increment(move.step()));
     proposer.workload.aimRequests(leader);
