@@ -294,6 +294,7 @@ By the change's author; no second reader has judged these yet.
 | Test | What changed | Why |
 | --- | --- | --- |
 | `CompoundFaults` | A fifth of the forced recoveries become rebuilds with operator mistakes | The new fault |
+| `DuplicateProcessTest` | The scheduler that always restarts its duplicates now publishes each one's address. The limits are unchanged. | Its third process was an outdated volume at an unlisted address, which is a returned machine and must no longer displace. `RETURN_MACHINE_AFTER_REPLACEMENT` asserts that. |
 | `SeededRun` | A seed that has lost every log must now be rebuilt | Stricter |
 | `NoSecondBootstrap`, `AbandonedHistoriesReplaceNothing` | They exempt a rebuilt history, and the holder of a base log | A rebuild starts without the initial history, and a base log has never served. |
 | `Operator` | It also empties the volumes of ancestors that block a served history, if each member of a majority is damaged or has never joined that history | **Looser.** It already forced such a history, but only under another obstacle. One seed in 3,000 had two members on the history, one rolled back and two on ancestors. |

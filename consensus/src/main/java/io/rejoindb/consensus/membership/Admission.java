@@ -69,11 +69,13 @@ final class Admission {
 
   /**
    * Returns whether the address file gives the name to the holder of {@code seat} and not to {@code
-   * newcomer}, which is then a machine that has returned after its replacement.
+   * newcomer}, whose volume is outdated or empty, as on a machine that has returned after its
+   * replacement.
    */
   private boolean isOutrankedByHolder(Progress newcomer, Seat seat) {
     Address configured = network.findConfiguredAddress(seat.name());
     return configured != null
+        && !seat.isMatchedBy(newcomer.getReport().generations())
         && configured.equals(seat.address())
         && !configured.equals(newcomer.getReport().address());
   }
