@@ -22,3 +22,4 @@ An independent test of the change showed that a client of ad7e6fde cannot use a 
 `rollbackToBeforeAMoveIsDetectedWithoutSlotEpochs`, expected to fail, has a leader of an earlier release.
 
 **Outcome.** A leader without slot epochs has peer protocol 2 or lower, and can no longer be part of a cluster. See [the deletion](../older-peers.md).
+The two tests of `RejoinClientTest` were deleted with the [polling](../router-protocol.md#the-watermark): the epochs now arrive with the first reply.

@@ -127,6 +127,18 @@ class RouterMovesTest {
         .containsExactly("NOTAPPLIED the slot is moving between groups", "1");
   }
 
+  @Test
+  void feedShowsEachCommandOfABatchAsATransaction() {
+    String cursor = cluster.readBatch(source, "NOW").cursor();
+
+    source.call(
+        "RJ.ONCE a t RJ.BATCH a DO 2 INCR a DO 2 INCR a DO 2 DEL a DO 5 MSET a 1 {a}b 2 DO 2 GET a");
+
+    assertThat(cluster.readBatch(source, cursor).transactions())
+        .extracting(transaction -> transaction.changes().size())
+        .containsExactly(1, 1, 1, 2);
+  }
+
   private String watchKey(SteppedCluster.Group group) {
     String stamp = toText(callForElements(group, "RJ.WATCH a").getFirst());
     return "RJ.EXEC a WATCH a " + stamp + " DO 2 INCR {a}count";
