@@ -298,3 +298,46 @@ By the change's author; no second reader has judged these yet.
 | `SeededRun` | A seed that has lost every log must now be rebuilt | Stricter |
 | `NoSecondBootstrap`, `AbandonedHistoriesReplaceNothing` | They exempt a rebuilt history, and the holder of a base log | A rebuild starts without the initial history, and a base log has never served. |
 | `Operator` | It also empties the volumes of ancestors that block a served history, if each member of a majority is damaged or has never joined that history | **Looser.** It already forced such a history, but only under another obstacle. One seed in 3,000 had two members on the history, one rolled back and two on ancestors. |
+
+## Second reading
+
+A language model that wrote none of these changes read de0fbd1f to 761c5f83. It ran nothing, so each finding is an inference from the source.
+
+These checks are weaker than the changed promises require:
+
+| Test | What it could hide | What would restore it |
+| --- | --- | --- |
+| `SlotsHaveOneOwner` | An unconfirmed group may now drop any slot without a release, and a ballot may start it empty elsewhere. `NewestCopyIsServed` protects only released rows, and `RandomBallotsTest` only those of confirmed groups. So no random test notices a ballot that discards the rows which a forced recovery has saved. | Require that a dropped partition's next owner has a copy that is not older. Add a mutant of `AssignmentFunction` that ignores the copies of unconfirmed owners. |
+| `BallotOperator`, and the deleted `AnnouncedGroupsTest` | Seeds gave two owners, and the fault was removed: an outdated file, with a log from before the first ballot. The manual states that assumption, but such a recovery [used to wait](bugs/grown-cluster-skips-confirmation.md). The remaining guard in `SlotAssigner` is tested only against a fake cluster. | On real processes, grow a cluster with 0.2.0, upgrade it, and force its first group with the old `group-changes`. |
+| `Operator.declareAwaitedVolumesLost` | It declares whichever members the product names, which makes `FaultBound` count them as damaged. A needless wait passes, also for an intact volume. It kills all duplicate processes first. One scenario with a witness voter and `ColdRestartTest` check that no declaration is needed. | Fail unless each named member is already damaged, and the unseen or silent members outnumber the intact witness voters. |
+| `Operator.lacksMajority` | A bug that returns members to an ancestor history ends in emptied volumes and a pass. | Record which members have joined the history, and excuse only the others. |
+| `SeededRun.requireRebuild` | It requires only convergence: no ballot and no final check follow. `MoveRun` never rebuilds, so no seed has a rebuild beside other groups. | Run the ballot and the final checks afterwards, also in `MoveRun`. |
+| `lettuceLeavesALeaderThatDoesNotReturn` | It hides a regression: with default settings, the call after a kill succeeded, and now waits for a timeout of 60 s. The manual says so. | Keep the former test as an expected failure. |
+| `PipelineOrderTest`: ioredis | A write passes a refusal after one pause, and the test asserts that as correct. The former resend had the same outcome, but the known issues name only redis-py. | An expected failure, and an entry there |
+
+The others:
+
+| Test | Verdict |
+| --- | --- |
+| The scenarios, acceptance tests and audit faults that declare a volume lost or start observers; `DivergedVolumeTest`, `oneRestoredGroupServesWhileAnotherWaits`, the import cases, `CursorFileTest`, `DuplicateProcessTest` | The promise changed. Each still requires the exact outcome. |
+| The deleted cases for claims and older peers, `KeysNeverExpireEarly`, `MIGRATION_DAMAGES_CHUNKS` | Their code or promise is gone. The migration of stored chunks remains, and no longer runs under simulated faults. |
+| `FaultBound`, `RecoveryPromises`, `HealthyGroupsNeverStop`, `CompoundFaults`, `RollingUpgradeTest`, `JavaClientTest` | Stricter |
+| `HeldDeclarations`, `NoSecondBootstrap`, `AbandonedHistoriesReplaceNothing` | They follow the new rules. The last two trust the product's mark of a rebuild, without checking that one was requested. |
+| The mutants that also remove the wait for volumes | As strict: each must still give a wrong answer. |
+| Unlisted: `UnwitnessedWriteTest`, `RetiredMembersTest` | Stricter: five expected failures now pass. |
+| Unlisted: `ScenarioTest` | It accepts one more message for a scenario that waits. As strict. |
+| Unlisted: `CoreHost`, `WatermarkRegistry` | A member reads the observers' watermarks without delay or loss, from the product's own table. So no seed has a member that learns of them late while they are reachable. |
+| Unlisted: `RollingUpgradeTest` | Without `REJOINDB_PREVIOUS_LAUNCHER`, which CI sets, it is skipped instead of rolling this build. |
+| Unlisted: `anArchiverWhoseWriteHangsIsBehind` has one group instead of two, and an import with `--keep-deleted` is interrupted at another line | Both follow the listed changes. |
+
+**The [argument about redis-py](client-profiles.md#what-remains-and-why) was not refuted, but its three cases are incomplete.** Three further rules each fail for some client:
+
+- A malformed reply makes the library drop that connection alone, and raise `InvalidResponse`, which it does not retry. By the source of 8.1.0, that avoids the hole for plain and asyncio pipelines, at the cost of one failed call.
+  But a blocking cluster pipeline reads on, gets a `ConnectionError` from hiredis, and resends every command.
+- Redirecting the first refused write and all later ones to a second address of the process keeps their order. A client without cluster support does not follow, and an oversized write cannot be redirected.
+- A reply larger than the socket buffers proves that the client has finished sending, but not that its requests have arrived.
+
+So no rule was found that serves every redis-py client. The number of four stalls is a choice, not a bound.
+
+Not read: the tests of `admin`, `backup`, `cli`, `client` and `connection`; those of `records`, `storage`, `store`, `topology` and `transport`, except for a few diffs, the names of some deleted cases and the oracle of `RandomBallotsTest`;
+the simulator's `backup`, `gateway` and `model` packages, and most of `host` and `serving`; and most new tests. So the sections on pushed watermarks and on backups are judged only for their acceptance tests.
