@@ -67,7 +67,7 @@ class SlotBallotTest {
     assertThat(cluster.waitUntil(LOST_GROUP, GroupStatus::hasLeader).advice())
         .contains("force-recover", "assign-slots");
     assertThat(runCommand("force-recover", "--group=2", "--empty", "--accept-data-loss"))
-        .contains("Slots 3300 are EMPTY", "Slots 7365 belong to other groups");
+        .contains("Slots 3300-3300 are EMPTY", "Slots 7365-7365 belong to other groups");
 
     assertThat(client.execute(Commands.increment(KEPT_KEY, 1))).isEqualTo(2);
     assertThat(client.execute(Commands.increment(LOST_KEY, 10))).isEqualTo(10);

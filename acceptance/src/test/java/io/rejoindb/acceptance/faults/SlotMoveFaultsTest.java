@@ -79,7 +79,7 @@ class SlotMoveFaultsTest {
     assertThat(
             Cli.assertSucceeds(
                 "force-recover", "--config", configFile, "--group", source, "--accept-data-loss"))
-        .contains("Slots 3300 belong to other groups");
+        .contains("Slots 3300-3300 belong to other groups");
 
     GroupAssertions.assertValue(clusters.connect(cluster), key, "new");
     Conditions.waitUntil("the drop", () -> hasOnlySlots(source, SlotSet.parse("0-3299,3301-8191")));
