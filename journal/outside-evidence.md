@@ -57,7 +57,7 @@ Wrong guesses:
 - The stop was to be a log entry. But the group must also stop without a leader, so each data member saves it with its term and vote.
 - A late witness with a membership of a later term and index does not cause a stop. The members take it for one that supersedes them, and exit. Their next recovery refuses, but forgot that in a restart of all, so the coordinator now saves the witness's position.
 - An observer's position of a later term and index contradicts nothing, since a deposed leader sees the same. The member adopts that term, and the next leader's log then decides.
-- **The first version stopped healthy groups**, in 3 of about 30,000 seeds. It compared evidence with a member's whole log if the evidence was of no later term, since "a leader has all committed entries of earlier terms". But an entry of term 5 can commit in term 7, after a leader of term 6 that lacked it (figure 8 of the Raft paper). That explains two of the seeds. Only a witness's position is now compared with uncommitted entries.
+- **The first version stopped healthy groups**, in 4 of about 32,000 seeds, of which three were replayed. An independent test did the same with partitions of real processes. It compared evidence with a member's whole log if the evidence was of no later term, since "a leader has all committed entries of earlier terms". But an entry of term 5 can commit in term 7, after a leader of term 6 that lacked it (figure 8 of the Raft paper). That explains two of the seeds. Only a witness's position is now compared with uncommitted entries.
   In the third, one of two trusted witnesses held a position that had never committed, and the other had stood in for its last holder. `FalseDivergenceTest` has both traces.
 - A lineage first kept only the term of its last recovery, as the earlier list did, and so knew nothing before its first one. `LogPrefixTest`, which compares random forked logs, found forks that this missed. It now keeps the term up to which recoveries are unlisted.
 
