@@ -51,6 +51,9 @@ class GatewayCommandsTest {
         .matches("\\[1, \\[OK, \\[nil, \\[\\[\\{c}d, \\d+, 2]]]]]");
     assertThat(client.sendPipeline("SET  ", "GETDEL ", "RPUSH l 1", "LMPOP 2 m l LEFT"))
         .containsExactly("OK", "", "1", "[l, [1]]");
+    assertThat(client.call("WATCH " + String.join(" ", listKeys(5_000)))).isEqualTo("OK");
+    assertThat(client.sendPipeline("SELECT 1", "SET key1 1", "SELECT 0", "MULTI", "PING", "EXEC"))
+        .endsWith("[PONG]");
     assertThat(client.call("GET e")).isEqualTo("a");
     assertThat(client.call("RJ.TXN a DO 9 GET a")).startsWith("ERR the count of DO");
     assertThat(client.sendPipeline("RJ.OWNED a DBSIZE", "RJ.ONCE a t RJ.BATCH a DO 2 GET a"))

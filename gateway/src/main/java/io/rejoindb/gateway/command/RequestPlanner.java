@@ -43,7 +43,7 @@ public final class RequestPlanner {
     int slot = command.computeSlot();
     if (spec.equals(CommandSpecs.WATCH)) {
       watchedKeys = watchedKeys == null ? new WatchedKeys() : watchedKeys;
-      return watchedKeys.planWatch(command.words(), slot);
+      return watchedKeys.planWatch(command.words(), slot, WatchedKeys.computeSize(words));
     }
     if (slot != CommandSpec.CROSS_SLOT) {
       SlotCommand.Kind kind = SlotCommand.Kind.selectBatchable(spec.isWrite());
@@ -84,6 +84,11 @@ public final class RequestPlanner {
 
   public void unwatchKeys() {
     watchedKeys = null;
+  }
+
+  /** Returns the most that {@code WATCH} with {@code words} adds to {@link #getWatchedBytes}. */
+  public static long computeWatchSize(byte[][] words) {
+    return Math.min(WatchedKeys.computeSize(words), WatchedKeys.MAX_SIZE_BYTES);
   }
 
   public long getWatchedBytes() {

@@ -22,8 +22,10 @@ final class WatchedKeys {
 
   private static final byte[] READ_STAMPS = encodeWord("RJ.WATCH");
   private static final byte[] CONDITION = encodeWord("WATCH");
-  private static final int MAX_SIZE_BYTES = 4 << 20;
-  private static final int KEY_OVERHEAD_BYTES = 128;
+  static final int MAX_SIZE_BYTES = 4 << 20;
+
+  /** Covers the stamp, the map entry and the prefix of a namespace. */
+  private static final int KEY_OVERHEAD_BYTES = 256;
 
   /** The words of each key's condition, with the stamp of its first {@code WATCH}. */
   private final Map<ByteBuffer, List<byte[]>> conditionsByKey = new LinkedHashMap<>();
@@ -56,12 +58,17 @@ final class WatchedKeys {
     }
   }
 
-  /** Returns the request for {@code WATCH key...}, whose keys are in {@code keySlot}. */
-  ClientRequest planWatch(byte[][] words, int keySlot) {
-    long addedBytes = 0;
-    for (int index = 1; index < words.length; index++) {
-      addedBytes += KEY_OVERHEAD_BYTES + words[index].length;
+  /** Returns the memory that the client's {@code WATCH key...} takes until its transaction ends. */
+  static long computeSize(byte[][] clientWords) {
+    long byteCount = 0;
+    for (int index = 1; index < clientWords.length; index++) {
+      byteCount += KEY_OVERHEAD_BYTES + clientWords[index].length;
     }
+    return byteCount;
+  }
+
+  /** Returns the request for {@code WATCH key...}, whose stored keys are in {@code keySlot}. */
+  ClientRequest planWatch(byte[][] words, int keySlot, long addedBytes) {
     if (keySlot == CommandSpec.CROSS_SLOT || (slot != CommandSpec.NO_SLOT && slot != keySlot)) {
       hasFailed = true;
       throw RequestPlanner.createCrossSlotError();

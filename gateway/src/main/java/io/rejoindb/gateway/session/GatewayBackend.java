@@ -90,6 +90,13 @@ public final class GatewayBackend implements Backend, CommandContext {
   }
 
   @Override
+  public long computeSize(byte[][] arguments) {
+    boolean isWatch = CommandSpecs.WATCH.equals(findSpec(arguments[0]));
+    return ConnectionMemory.computeCommandSize(arguments)
+        + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
+  }
+
+  @Override
   public Exchange interpretCommand(byte[][] arguments) {
     CommandSpec spec = findSpec(arguments[0]);
     if (spec == null || !spec.isSupported()) {
