@@ -29,8 +29,11 @@ pipeline after a close, with the writes that had succeeded. So the refusal lasts
 ## Slow clients
 
 A shared connection must be read even if one of its clients does not read. Limiting the calls in flight is not enough, because a reply's size is unknown: 128 reads of 8 MiB are 1 GiB.
-A reply to reads that does not fit is therefore dropped, and requested again when it is the oldest. Nothing later has been sent to its slot, so the order holds. The mutant that also drops
-the replies of writes applies them twice.
+A reply that does not fit is therefore dropped, and requested again when it is the oldest. Nothing later has been sent to its slot, so the order holds.
+
+The first version dropped only the replies to reads, and turned a write's into `UNKNOWNOUTCOME`. An independent test lost 32 of 100 pipelined `LPOP`s of 1 MiB that way.
+A write is now repeated with its token, which returns the stored reply. The same test found that a command can exceed the argument limit only once the gateway has added its words,
+which left a hole, and that one command's error could fail its whole batch. The gateway now checks the size itself, and resends the first command of a failed batch alone.
 
 ## Commands on all slots
 

@@ -110,6 +110,12 @@ final class Call<T> implements Request {
     this.router = router;
   }
 
+  /** Makes this call a further attempt of {@code answered}, which may have been applied. */
+  void inheritToken(Call<?> answered) {
+    token = answered.token;
+    hasAmbiguousAttempt = true;
+  }
+
   boolean isDone() {
     return isDone;
   }

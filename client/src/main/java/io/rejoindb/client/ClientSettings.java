@@ -24,7 +24,7 @@ record ClientSettings(
     long maxReplyBytes) {
 
   /** Half the server's default token window, so that no retry outlives its token. */
-  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
 
   ClientSettings(
       Supplier<? extends Collection<String>> seedSupplier,

@@ -3,6 +3,7 @@ package io.rejoindb.client;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -55,8 +56,12 @@ public final class RoutingEngine {
   }
 
   private CallHandle startCall(Command<Reply> command, Consumer<Reply> listener) {
-    EngineCall handle = new EngineCall(command, listener);
-    handle.call.isSlow = command.isLarge();
+    EngineHost host = context.host();
+    return startCall(new EngineCall(command, listener, host.getNanos(), host.getWallClockMillis()));
+  }
+
+  private CallHandle startCall(EngineCall handle) {
+    handle.call.isSlow = handle.call.command.isLarge();
     if (isClosed) {
       context.host().getEventLoop().execute(() -> handle.call.fail(CallQueue.CLOSED_REASON, null));
     } else {
@@ -89,12 +94,31 @@ public final class RoutingEngine {
   private final class EngineCall implements CallHandle, Callback<Reply> {
     final Call<Reply> call;
     private final Consumer<Reply> listener;
+
+    // When the first of the calls that share the token has started.
+    private final long firstNanos;
+    private final long firstMillis;
+
     private boolean isCancelled;
 
-    EngineCall(Command<Reply> command, Consumer<Reply> listener) {
+    EngineCall(
+        Command<Reply> command, Consumer<Reply> listener, long firstNanos, long firstMillis) {
       this.listener = listener;
-      EngineHost host = context.host();
-      call = new Call<>(command, this, timeoutNanos, host.getNanos(), host.getWallClockMillis());
+      this.firstNanos = firstNanos;
+      this.firstMillis = firstMillis;
+      long nowNanos = context.host().getNanos();
+      long nowMillis = context.host().getWallClockMillis();
+      long elapsedNanos =
+          Math.max(nowNanos - firstNanos, TimeUnit.MILLISECONDS.toNanos(nowMillis - firstMillis));
+      long remainingNanos = Math.max(0, ClientSettings.MAX_TIMEOUT.toNanos() - elapsedNanos);
+      call = new Call<>(command, this, Math.min(timeoutNanos, remainingNanos), nowNanos, nowMillis);
+    }
+
+    @Override
+    public CallHandle repeat(Consumer<Reply> nextListener) {
+      EngineCall next = new EngineCall(call.command, nextListener, firstNanos, firstMillis);
+      next.call.inheritToken(call);
+      return startCall(next);
     }
 
     @Override

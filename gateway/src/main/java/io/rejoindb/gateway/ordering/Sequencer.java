@@ -8,6 +8,7 @@ import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -27,8 +28,8 @@ import java.util.function.Consumer;
  *
  * <p><b>Memory.</b> The connections to the replicas are shared, so their replies are read whether
  * or not this client reads its own. Calls therefore stop while too many reply bytes are held, and a
- * reply to reads that does not fit is dropped and requested again. That is safe, because nothing
- * later was sent to its slot.
+ * reply that does not fit is dropped and requested again. That is safe, because nothing later was
+ * sent to its slot, and a write keeps its token.
  */
 public final class Sequencer {
   /** The client's connection. */
@@ -64,6 +65,12 @@ public final class Sequencer {
           "an earlier write of this connection has failed; send both again on a new connection");
   private static final Reply FAILED_GROUP =
       Failures.createNotApplied("an earlier command for the same group has failed");
+  private static final Reply TOO_LARGE =
+      Reply.error(
+          "ERR the command or transaction, with the words that the gateway adds, exceeds the limit of %d arguments or %d bytes"
+              .formatted(
+                  RequestLimits.DEFAULT.maxArgumentCount(),
+                  RequestLimits.DEFAULT.maxRequestBytes()));
   private static final Reply CANCELED = Failures.createNotApplied("the connection is closing");
   private static final Reply CANCELED_WRITE =
       Failures.createUnknownOutcome("the connection is closing");
@@ -282,9 +289,11 @@ public final class Sequencer {
     boolean hasRefused = false;
     while (!readyQueues.isEmpty() && (isCanceled || canSend(readyQueues.element()))) {
       SlotQueue queue = readyQueues.remove();
-      if (isCanceled || isStoppedWrite(queue.getFirst())) {
-        answerFirstCommand(queue, isCanceled ? CANCELED : STOPPED_WRITE);
-        requeue(queue);
+      if (queue.droppedCall != null && isCanceled) {
+        queue.droppedCall = null;
+        finishCall(queue, queue.hasSentWrite ? CANCELED_WRITE : CANCELED);
+        hasRefused = true;
+      } else if (queue.droppedCall == null && tryRefuseFirstCommand(queue)) {
         hasRefused = true;
       } else {
         sendCall(queue);
@@ -293,9 +302,32 @@ public final class Sequencer {
     return hasRefused;
   }
 
+  private boolean tryRefuseFirstCommand(SlotQueue queue) {
+    SlotCommand command = queue.getFirst();
+    if (isCanceled || isStoppedWrite(command)) {
+      answerFirstCommand(queue, isCanceled ? CANCELED : STOPPED_WRITE);
+    } else if (queue.isFirstTooLarge()) {
+      if (command.kind.isWrite) {
+        stopWritesBehind(command);
+      }
+      answerFirstCommand(queue, TOO_LARGE);
+    } else {
+      return false;
+    }
+    requeue(queue);
+    return true;
+  }
+
+  private void stopWritesBehind(SlotCommand failed) {
+    stoppedSlots.set(failed.slot);
+    if (options.order == CommandOrder.CONNECTION) {
+      firstStoppedNumber = Math.min(firstStoppedNumber, failed.request.sequenceNumber + 1);
+    }
+  }
+
   private boolean canSend(SlotQueue queue) {
     return callCount < callLimit
-        && ((!queue.hasDroppedReply && heldReplyBytes < options.maxHeldReplyBytes)
+        && ((queue.droppedCall == null && heldReplyBytes < options.maxHeldReplyBytes)
             || (isOldest(queue) && client.canAcceptReply()));
   }
 
@@ -310,14 +342,18 @@ public final class Sequencer {
   }
 
   private void sendCall(SlotQueue queue) {
-    byte[][] words = queue.prepareCall(this::isStoppedWrite);
-    queue.hasDroppedReply = false;
+    Upstream.Call droppedCall = queue.droppedCall;
+    Consumer<Reply> callback = reply -> onReply(queue, reply);
+    queue.droppedCall = null;
     queue.sentNanos = loop.getNanos();
     callCount++;
-    queue.call =
-        queue
-            .getUpstream()
-            .submitCall(words, queue.slot, queue.getFirst().kind, reply -> onReply(queue, reply));
+    if (droppedCall != null) {
+      queue.call = droppedCall.repeat(callback);
+    } else {
+      byte[][] words = queue.prepareCall(this::isStoppedWrite);
+      queue.call =
+          queue.getUpstream().submitCall(words, queue.slot, queue.getFirst().kind, callback);
+    }
   }
 
   private void onReply(SlotQueue queue, Reply reply) {
@@ -334,18 +370,23 @@ public final class Sequencer {
   }
 
   private void processReply(SlotQueue queue, Reply reply) {
+    Upstream.Call call = queue.call;
     endCall(queue);
     long replyBytes = ReplySizes.estimateHeapBytes(reply);
     callLimit =
         Math.clamp(
             options.maxHeldReplyBytes / replyBytes, 1, Math.min(callLimit + 1, MAX_CALL_LIMIT));
-    if (replyBytes <= SMALL_REPLY_BYTES || tryReserveOptional(replyBytes)) {
+    if (replyBytes <= SMALL_REPLY_BYTES
+        || reply instanceof Reply.SimpleError
+        || tryReserveOptional(replyBytes)) {
       acceptReply(queue, reply);
-    } else if (!queue.hasSentWrite && !isOldest(queue)) {
-      queue.hasDroppedReply = true;
+    } else if (isOldest(queue) && tryReserveRequired(replyBytes)) {
+      acceptReply(queue, reply);
+    } else if (!isOldest(queue)
+        || (queue.hasSentWrite && heldReplyBytes + replyBytes <= options.maxReplyBytes)) {
+      // The reply to a write may be all that is left of a value, so it waits for the budget.
+      queue.droppedCall = call;
       requeue(queue);
-    } else if (tryReserveRequired(replyBytes)) {
-      acceptReply(queue, reply);
     } else {
       finishCall(queue, queue.hasSentWrite ? LOST_WRITE_REPLY : OverloadErrors.NO_REPLY_MEMORY);
     }
@@ -391,6 +432,9 @@ public final class Sequencer {
         && !replies.isEmpty()
         && replies.size() <= queue.sentCount) {
       replies.forEach(each -> answerFirstCommand(queue, each));
+    } else if (reply instanceof Reply.SimpleError && !Failures.isFailure(reply)) {
+      // Nothing was applied, and the error may be that of the first command alone.
+      queue.isBatchingSuspended = true;
     } else {
       failBatch(queue, reply);
     }
@@ -416,7 +460,8 @@ public final class Sequencer {
     int failedGroup = upstream.findGroupHint(failedSlot);
     List<SlotQueue> failedQueues =
         readyQueues.stream()
-            .filter(queue -> upstream.findGroupHint(queue.slot) == failedGroup)
+            .filter(queue ->
+                queue.droppedCall == null && upstream.findGroupHint(queue.slot) == failedGroup)
             .toList();
     for (SlotQueue queue : failedQueues) {
       readyQueues.remove(queue);

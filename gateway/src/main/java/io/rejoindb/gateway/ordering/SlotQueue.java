@@ -3,6 +3,8 @@ package io.rejoindb.gateway.ordering;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.client.SlotKeys;
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,6 +21,11 @@ final class SlotQueue {
   /** {@code DO} and its count. */
   private static final int STEP_WORD_COUNT = 2;
 
+  /** {@code RJ.ONCE}, a key and the token. */
+  private static final int TOKEN_WORD_COUNT = 3;
+
+  private static final int MAX_TOKEN_BYTES = Arguments.MAX_KEY_BYTES + 256;
+
   final int slot;
 
   /** Null unless a call is in flight. */
@@ -29,8 +36,11 @@ final class SlotQueue {
   boolean hasSentWrite;
   long sentNanos;
 
-  /** Whether the reply did not fit in memory, so the call waits until its request is oldest. */
-  boolean hasDroppedReply;
+  /** The latest call, if its reply did not fit in memory. It is repeated when it is the oldest. */
+  Upstream.@Nullable Call droppedCall;
+
+  /** Whether the next call has only one command, because a batch has failed as a whole. */
+  boolean isBatchingSuspended;
 
   private @Nullable SlotCommand first;
   private @Nullable SlotCommand last;
@@ -80,7 +90,8 @@ final class SlotQueue {
     SlotCommand command = getFirst();
     sentCount = 1;
     hasSentWrite = command.kind.isWrite;
-    if (command.next == null || !command.kind.isBatchable) {
+    if (command.next == null || !command.kind.isBatchable || isBatchingSuspended) {
+      isBatchingSuspended = false;
       return command.words;
     }
     long byteCount = countBytes(command);
@@ -109,6 +120,13 @@ final class SlotQueue {
       commands.add(command.words);
     }
     return ReplicaCommands.encodeBatch(commands, SlotKeys.getKey(slot), hasSentWrite);
+  }
+
+  /** Returns whether a replica would refuse the first command, once it is enclosed in a token. */
+  boolean isFirstTooLarge() {
+    RequestLimits limits = RequestLimits.DEFAULT;
+    return getFirst().words.length > limits.maxArgumentCount() - TOKEN_WORD_COUNT
+        || countBytes(getFirst()) > limits.maxRequestBytes() - MAX_TOKEN_BYTES;
   }
 
   private static long countBytes(SlotCommand command) {

@@ -8,10 +8,13 @@ import java.util.function.Consumer;
  * write takes effect at most once. Concurrent calls take effect in any order.
  */
 public interface Upstream {
-  /** A call that has no reply yet. */
+  /** A call that has been submitted. */
   interface Call {
     /** Prevents further attempts and the callback. Returns whether a write may still be applied. */
     boolean cancel();
+
+    /** Requests the reply to an answered call again. A write is not applied again. */
+    Call repeat(Consumer<Reply> callback);
   }
 
   /**

@@ -92,7 +92,7 @@ public final class GatewayBackend implements Backend, CommandContext {
   @Override
   public long computeSize(byte[][] arguments) {
     boolean isWatch = CommandSpecs.WATCH.equals(findSpec(arguments[0]));
-    return ConnectionMemory.computeCommandSize(arguments)
+    return Backend.super.computeSize(arguments)
         + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
   }
 

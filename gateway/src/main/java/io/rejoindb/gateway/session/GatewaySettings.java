@@ -23,7 +23,7 @@ public record GatewaySettings(@Nullable Namespace namespace, Sequencer.Options s
         new Sequencer.Options(
             order,
             MAX_HELD_REPLY_BYTES,
-            Math.max(maxReplyBytes, 3 * MAX_HELD_REPLY_BYTES),
+            Math.max(maxReplyBytes, 4 * MAX_HELD_REPLY_BYTES),
             timeout.toNanos()));
   }
 }

@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.client.CallHandle;
 import io.rejoindb.client.EngineFactory;
 import io.rejoindb.client.EngineHost;
 import io.rejoindb.client.RoutingEngine;
@@ -23,14 +24,26 @@ import org.jspecify.annotations.Nullable;
 public final class LoopEngines {
   private record EngineKey(@Nullable Credential credential, RespVersion version) {}
 
+  private record EngineCall(CallHandle handle) implements Upstream.Call {
+    @Override
+    public boolean cancel() {
+      return handle.cancel();
+    }
+
+    @Override
+    public Upstream.Call repeat(Consumer<Reply> callback) {
+      return new EngineCall(handle.repeat(callback));
+    }
+  }
+
   private record EngineUpstream(RoutingEngine engine) implements Upstream {
     @Override
     public Call submitCall(
         byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback) {
-      return (kind.isBatchable()
+      return new EngineCall(
+          kind.isBatchable()
               ? engine.submit(words, slot, kind.isWrite(), callback)
-              : engine.submitLarge(words, slot, kind.isWrite(), callback))
-          ::cancel;
+              : engine.submitLarge(words, slot, kind.isWrite(), callback));
     }
 
     @Override

@@ -133,9 +133,49 @@ class SequencerTest {
 
     environment.canAcceptReply = true;
     sequencer.advance();
-    answerCall("GET b", large);
+    answerCall("again GET b", large);
     assertThat(replies).containsExactly(large, large);
     assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void largeReplyToAWriteIsRequestedAgainOrHasAnUnknownOutcome() {
+    Reply large = Reply.bulk(new byte[2 * MAX_HELD_BYTES]);
+    sendPipeline("GET a", "LPOP b", "GET d", "LPOP c");
+    answerCall("LPOP b", large);
+    answerCall("LPOP c", large);
+    answerCall("GET a", ONE);
+    environment.nanos += TIMEOUT_NANOS;
+    answerCall("GET d", Failures.createNotApplied("timed out"));
+    environment.canAcceptReply = false;
+    answerCall("again LPOP b", large);
+
+    sequencer.cancelRequests();
+
+    assertThat(replies.get(1)).isEqualTo(large);
+    assertThat(replies.getLast()).matches(Failures::isUnknownOutcome);
+  }
+
+  @Test
+  void writeThatExceedsALimitOnlyWithItsTokenLeavesNoHole() {
+    sendPipeline("SADD a" + " m".repeat(131_070), "INCR a");
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies)
+        .extracting(reply -> ((Reply.SimpleError) reply).code())
+        .containsExactly("ERR", "NOTAPPLIED");
+  }
+
+  @Test
+  void errorOfAWholeBatchGoesOnlyToTheCommandThatCausesIt() {
+    Reply error = Reply.error("ERR the request writes too much");
+    sendPipeline("LPOP a 3", "INCR a");
+
+    answerCall("RJ.BATCH DO 3 LPOP a 3 DO 2 INCR a", error);
+    answerCall("LPOP a 3", error);
+    answerCall("INCR a", ONE);
+
+    assertThat(replies).containsExactly(error, ONE);
   }
 
   @Test
@@ -213,8 +253,22 @@ class SequencerTest {
               .collect(Collectors.joining(" "))
               .replaceFirst("^(RJ.BATCH\\w*) \\d+", "$1");
       assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
+      return startCall(call, kind.isWrite(), callback);
+    }
+
+    private Call startCall(String call, boolean isWrite, Consumer<Reply> callback) {
       assertThat(callbacksByCall.put(call, callback)).isNull();
-      return () -> callbacksByCall.remove(call) != null && kind.isWrite();
+      return new Call() {
+        @Override
+        public boolean cancel() {
+          return callbacksByCall.remove(call) != null && isWrite;
+        }
+
+        @Override
+        public Call repeat(Consumer<Reply> nextCallback) {
+          return startCall("again " + call, isWrite, nextCallback);
+        }
+      };
     }
 
     @Override
