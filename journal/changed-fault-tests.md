@@ -295,6 +295,8 @@ By the change's author; no second reader has judged these yet.
 | --- | --- | --- |
 | `CompoundFaults` | A fifth of the forced recoveries become rebuilds with operator mistakes | The new fault |
 | `DuplicateProcessTest` | The scheduler that always restarts its duplicates now publishes each one's address. The limits are unchanged. | Its third process was an outdated volume at an unlisted address, which is a returned machine and must no longer displace. `RETURN_MACHINE_AFTER_REPLACEMENT` asserts that. |
+| `Operator` | It repeats `force-recover` for a forced history that the observers do not know | Such a history now refuses to recover by itself. |
+| `FORCE_RECOVERY_BEHIND_LATER_EPOCH`, `RepeatedForcedRecoveryTest` | They tell the observers of the forced history before the power cut | A script has no ballot, which does that in the product. Without it they are now `RETURN_ABANDONED_VOLUMES`. |
 | `SeededRun` | A seed that has lost every log must now be rebuilt | Stricter |
 | `NoSecondBootstrap`, `AbandonedHistoriesReplaceNothing` | They exempt a rebuilt history, and the holder of a base log | A rebuild starts without the initial history, and a base log has never served. |
 | `Operator` | It also empties the volumes of ancestors that block a served history, if each member of a majority is damaged or has never joined that history | **Looser.** It already forced such a history, but only under another obstacle. One seed in 3,000 had two members on the history, one rolled back and two on ancestors. |

@@ -22,9 +22,12 @@ A rebuild takes two of the 128 epochs that versions have room for. A history of 
 A first version let a base log stay after a real log had turned up. As a successor, it then blocked that log's recovery until an operator emptied its volume. Its holder now gives it up.
 Random seeds then found members that held a history without any log, and so counted for no other. The rebuild now refuses and names them.
 
+An independent test interrupted a rebuild after Prepare, let the intact volumes serve again, and later attached the abandoned ones. They recovered by themselves, since their epoch exceeded every watermark, and then fenced the right volumes.
+A forced history is synced at the observers before it serves, so one that they do not know beside another now waits for the operator. A cluster of one group has no such evidence.
+
 ## Checks
 
-Five scenarios cover old volumes that return alone and together, a witness, an overlooked log, one that turns up during the command, and an interruption. `RebuildMutationTest` has a mutant for each rule.
+Six scenarios cover old volumes that return alone and together, a witness, an overlooked log, one that turns up during the command, and two interruptions. `RebuildMutationTest` has a mutant for each rule.
 A random fault sends the requests to random members without the command's checks, while the old volumes return. Seeds that lose every log must now end in a rebuild.
 The simulator rebuilds only empty groups; `RebuildGroupTest` covers the upload on real processes.
 

@@ -13,8 +13,7 @@ public record SlotUsageReport(
     int groupIdLimit, List<SlotUsage> slots, List<MemberName> addedMembers) {
 
   public SlotUsageReport {
-    // The JSON of an earlier build lacks the field.
-    addedMembers = addedMembers == null ? List.of() : List.copyOf(addedMembers);
+    addedMembers = List.copyOf(addedMembers);
   }
 
   public SlotUsageReport(int groupIdLimit, List<SlotUsage> slots) {

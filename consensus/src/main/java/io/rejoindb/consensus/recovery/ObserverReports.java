@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.recovery;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
@@ -22,6 +23,10 @@ public final class ObserverReports {
   private final Timers timers;
   private final OutsideWatermarks observers;
   private final Timer refetchTimer;
+
+  /** Runs while the answer of a quorum is recent enough to show that a history is unknown. */
+  private final Timer quorumTimer;
+
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
   private List<MemberName> awaitedObservers = List.of();
 
@@ -29,6 +34,7 @@ public final class ObserverReports {
     this.timers = timers;
     this.observers = observers;
     this.refetchTimer = timers.createTimer();
+    this.quorumTimer = timers.createTimer();
   }
 
   /** Asks the observers, and runs {@code onQuorum} if a quorum answers this request. */
@@ -41,6 +47,7 @@ public final class ObserverReports {
           answers.watermarks().forEach(this::addWatermark);
           awaitedObservers = answers.awaitedObservers();
           if (answers.hasQuorum()) {
+            quorumTimer.start(2 * timeout.toNanos());
             onQuorum.run();
           }
           timers.requestTick();
@@ -74,7 +81,30 @@ public final class ObserverReports {
         .map(watermark -> RecoveryConditions.findWatermarkObstacle(evidence, watermark))
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(null);
+        .orElseGet(() -> findUnknownHistoryObstacle(evidence.getHistory()));
+  }
+
+  /**
+   * A forced history is synced at the observers before it serves. If they know only others, its
+   * command was interrupted, and the group may have gone on without it.
+   */
+  private @Nullable RecoveryObstacle findUnknownHistoryObstacle(History history) {
+    if (history.epoch() == 0
+        || history.isRestored()
+        || history.isRebuildBase()
+        || !quorumTimer.isRunning()
+        || watermarks.isEmpty()
+        || watermarks.containsKey(history.id())) {
+      return null;
+    }
+    if (!refetchTimer.isRunning()) {
+      fetchWatermarks(() -> {});
+    }
+    return new RecoveryObstacle(
+        RecoveryObstacle.Kind.BEHIND_WATERMARK,
+        List.of(),
+        "these volumes have history %s of an interrupted force-recover, and other groups know only other histories"
+            .formatted(history.id()));
   }
 
   /** Returns the wait for the observers if the last request had no quorum, and repeats that. */

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.RequestResult;
@@ -185,13 +186,17 @@ public final class Operator {
 
   /**
    * Returns whether a recovery refuses because of a watermark of a higher epoch than any running
-   * member has. A forced recovery that got no watermarks leaves that state.
+   * member has, or because the observers do not know its forced history. An interrupted forced
+   * recovery leaves those states.
    */
   public boolean isBehindAbandonedEpoch() {
+    List<Watermark> watermarks = cluster.getWatermarks().listWatermarks();
     History best = findBestHistory();
     return best != null
-        && cluster.getWatermarks().listWatermarks().stream()
-            .anyMatch(watermark -> watermark.epoch() > best.epoch())
+        && (watermarks.stream().anyMatch(watermark -> watermark.epoch() > best.epoch())
+            || (best.epoch() > 0
+                && watermarks.stream()
+                    .noneMatch(watermark -> watermark.historyId().equals(best.id()))))
         && (reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK)
             || reportsObstacle(RecoveryObstacle.Kind.DIVERGED));
   }

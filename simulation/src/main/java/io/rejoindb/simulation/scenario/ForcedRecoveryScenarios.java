@@ -79,6 +79,7 @@ final class ForcedRecoveryScenarios {
     script.cutPower("ABC");
     script.startOn(backup);
     forceRecoveryFromA(script);
+    script.recordWatermark(); // As the ballot does, before the history serves.
     script.cutPower("ABC");
     script.restart("ABC");
     script.requireWrite();

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.GroupRebuilder;
 import io.rejoindb.simulation.host.CoreHost;
@@ -89,6 +90,27 @@ final class RebuildScenarios {
     script.restart("ABC");
     script.requireRefusal();
     rebuildGroup(script);
+  }
+
+  /**
+   * A power cut follows the rebuild before the observers have heard of it. The intact volumes may
+   * have served since, so only the operator may continue it.
+   */
+  static void returnAbandonedVolumes(Script script) {
+    script.recordWatermark();
+    replaceVolumes(script, "ABC");
+    requestBaseLog(script, "A");
+    script.getGroup().operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_PREPARE_STARTED);
+    script.setObserversReachable(false);
+    script.requireConvergence();
+    script.cutPower("ABC");
+    script.setObserversReachable(true);
+    script.restart("ABC");
+
+    script.requireRefusal();
+    script.requireObstacleOnAnyMember(RecoveryObstacle.Kind.BEHIND_WATERMARK);
+    script.getGroup().operator().forceRecover();
   }
 
   /** Restarts members on empty volumes, and returns their earlier ones. */

@@ -26,6 +26,7 @@ class RebuildMutationTest {
           a running log is ignored ~ REBUILD_BESIDE_LOG ~ RebuildBase ~ report.kind() == MemberKind.DATA ~ false
           a base log outlasts a returned log ~ RETURN_LOG_DURING_REBUILD ~ Fencing ~ history.isRebuildBase() && ~ false &&
           a returned machine displaces its replacement ~ RETURN_MACHINE_AFTER_REPLACEMENT ~ membership.Admission ~ configured != null ~ false
+          an abandoned history recovers by itself ~ RETURN_ABANDONED_VOLUMES ~ ObserverReports ~ watermarks.isEmpty() ~ true
           """)
   void scenarioFails(
       String description, String scenario, String className, String original, String replacement)

@@ -60,6 +60,7 @@ class RepeatedForcedRecoveryTest {
     script.settle();
     group.operator().forceRecover();
     script.requireConvergence();
+    script.recordWatermark(); // As the ballot does, before the history serves.
 
     script.cutPower("ABC");
     script.restart("ABC");
