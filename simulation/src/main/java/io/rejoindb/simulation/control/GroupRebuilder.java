@@ -1,10 +1,9 @@
 package io.rejoindb.simulation.control;
 
-import static java.util.Objects.requireNonNull;
-
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.RebuildRequest;
 import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
 import java.util.List;
 
@@ -24,15 +23,18 @@ public record GroupRebuilder(Group group) {
     }
   }
 
-  /** Follows the command's advice for other members that hold a history, and asks the first. */
-  public void requestBaseLogOnEmptyVolumes() {
+  /** Follows the command's advice: stops duplicates, and starts each member on an empty volume. */
+  public void restartOnEmptyVolumes() {
     List<Member> members = group.scheduler().listDataMembers();
-    members.stream()
-        .skip(1)
-        .map(group.scheduler()::findResponsiveCore)
-        .filter(core -> core != null && core.getStorage().getHistory() != null)
-        .forEach(core -> group.operator().restartOnEmptyVolume(requireNonNull(core).getProcess()));
-    requestBaseLog(members.getFirst());
+    group.cluster().listProcesses().stream()
+        .filter(
+            process -> !process.getMember().isWitness() && !process.getMember().isOfOtherGroup())
+        .toList()
+        .forEach(process -> process.crash(ExitCause.KILLED));
+    for (Member member : members) {
+      group.scheduler().start(member, group.cluster().createVolume());
+      group.scheduler().publishAddress(member);
+    }
   }
 
   private List<MemberName> listNames(boolean ofWitnesses) {

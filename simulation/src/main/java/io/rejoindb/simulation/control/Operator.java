@@ -258,7 +258,7 @@ public final class Operator {
     }
   }
 
-  void restartOnEmptyVolume(ReplicaProcess process) {
+  private void restartOnEmptyVolume(ReplicaProcess process) {
     process.crash(ExitCause.KILLED);
     scheduler.start(process.getMember(), cluster.createVolume());
     scheduler.publishAddress(process.getMember());
