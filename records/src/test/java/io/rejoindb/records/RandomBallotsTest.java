@@ -61,6 +61,11 @@ class RandomBallotsTest {
     private final Map<String, Long> lastVersions = new HashMap<>();
     private long lastValue;
 
+    /**
+     * Unless a forced recovery since the last ballot has lost entries, every write must survive.
+     */
+    private boolean hasUnassignedLoss;
+
     Run(long seed) {
       cluster =
           new SteppedCluster(
@@ -175,20 +180,22 @@ class RandomBallotsTest {
     }
 
     private void forceRecovery(Group group) {
-      group.replica.runUntilIdle();
+      cluster.groups.forEach(each -> each.replica.runUntilIdle());
       List<List<DataEntry>> logs = earlierLogs.computeIfAbsent(group.id, _ -> new ArrayList<>());
       logs.add(List.copyOf(group.replica.log));
       List<DataEntry> log = random.nextInt(3) == 0 ? drawElement(logs) : logs.getLast();
       int lostCount =
-          random.nextInt(5) == 0
-              ? log.size()
-              : Math.min(log.size(), random.nextInt(1 << random.nextInt(1, 7)));
-      cluster.groups.forEach(each -> each.replica.runUntilIdle());
+          drawElement(List.of(0, 0, log.size(), drawLostCount(log), drawLostCount(log)));
       SlotOwnership lostOwnership = group.getOwnership();
+      hasUnassignedLoss =
+          lostCount > 0
+              || !log.equals(logs.getLast())
+              || (hasUnassignedLoss
+                  && !cluster.groups.stream().allMatch(each -> each.getOwnership().canMoveSlots()));
       group.forceRecover(log.subList(0, log.size() - lostCount));
       List<Group> survivors =
           cluster.groups.stream().filter(each -> !each.getOwnership().needsConfirmation()).toList();
-      for (String tag : TAGS) {
+      for (String tag : hasUnassignedLoss ? TAGS : List.<String>of()) {
         long survivingValue =
             survivors.stream()
                 .mapToLong(survivor -> readRetainedValue(survivor, tag, lostOwnership))
@@ -266,6 +273,10 @@ class RandomBallotsTest {
         ownedSlots = ownedSlots.union(slots);
       }
       return ownedSlots;
+    }
+
+    private int drawLostCount(List<DataEntry> log) {
+      return Math.min(log.size(), random.nextInt(1 << random.nextInt(1, 7)));
     }
 
     private <T> T drawElement(List<T> elements) {

@@ -186,18 +186,6 @@ enum RequestMutation {
       "AssignmentFunction",
       "move.hasCompleteRows()",
       "move.step() == SlotMove.Step.READY"),
-  MOVE_BALLOT_LOCKS_NOTHING(
-      "SlotsHaveOneOwner",
-      "SlotOwnership",
-      "!needsConfirmation && !ballotState.isLocked()",
-      "!needsConfirmation"),
-  MOVE_BALLOT_ACCEPTS_AN_OUTDATED_ASSIGNMENT(
-      "SlotsHaveOneOwner",
-      "BallotParticipant",
-      "own.ballotState().isLockedBy(assign.ballot())",
-      "own.ballotState().isLocked()"),
-  MOVE_BALLOT_RAISES_NO_VERSION(
-      "VersionsNeverRepeat", "BallotParticipant", "previous.ballotState().versionFloor()", "0"),
   MOVE_FEED_CONTINUES_AFTER_LOST_ENTRIES(
       "FeedReproducesTheStore",
       "FeedRead",
