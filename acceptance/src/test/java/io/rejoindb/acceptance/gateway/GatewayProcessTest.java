@@ -121,6 +121,15 @@ class GatewayProcessTest {
         assertThat(slowClient.readReply()).startsWith(index + "x").hasSizeGreaterThan(1 << 20);
       }
     }
+
+    // The replies to these writes are the only copies of their values.
+    for (int index = 0; index < keyCount; index++) {
+      client.send("GETDEL key" + index);
+    }
+    Thread.sleep(Duration.ofSeconds(2));
+    for (int index = 0; index < keyCount; index++) {
+      assertThat(client.readReply()).startsWith(index + "x");
+    }
   }
 
   @Test

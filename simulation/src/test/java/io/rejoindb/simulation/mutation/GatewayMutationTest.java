@@ -35,7 +35,7 @@ class GatewayMutationTest {
           writes have no token ~ LoopEngines ~ engine.submit(words, slot, kind.isWrite(), callback) ~ engine.submit(words, slot, false, callback) ~ GatewayWritesApplyOnce
           a slot has concurrent calls ~ Sequencer ~ SlotQueue queue = queuesBySlot.get(command.slot); ~ SlotQueue queue = null; ~ GatewayKeepsOrder
           writes follow a failed one ~ Sequencer ~ stoppedSlots.get(command.slot) ~ false ~ GatewayLeavesNoHoles
-          a repeated write gets a new token ~ RoutingEngine ~ next.call.inheritToken(call); ~ '' ~ GatewayWritesApplyOnce
+          a repeated write gets a new token ~ RoutingEngine ~ next.call.inheritToken(call); ~ {} ~ GatewayWritesApplyOnce
           EXEC does not wait for WATCH ~ ExecRequest ~ return watchedKeys.isPending(); ~ return false; ~ GatewayWatchHolds
           overlapping results are added ~ SurveyRequest ~ earlier.slots.intersects(slots) ~ earlier.slots.equals(slots) ~ GatewayCoversAllSlots
           the slot map is trusted ~ SurveyRequest ~ if (missingSlots.isEmpty()) { ~ if (missingSlots.isEmpty() || results.size() > 1) { ~ GatewayCoversAllSlots
