@@ -38,3 +38,12 @@ which left a hole, and that one command's error could fail its whole batch. The 
 ## Commands on all slots
 
 No slot map is trusted. Each group returns its slots with its result, from one state, and the gateway asks again until the answers partition the keyspace. A cursor holds its slot, so a scan follows a move.
+
+## Checks
+
+Valkey 8.0.1's tests through a namespace, without its cluster mode, found two bugs that the simulator and the library tests had missed: `LMPOP` and `ZMPOP` named the stored key,
+and a `WATCH` of five keys closed the connection, because their memory was not reserved. Afterwards `multi`, `keyspace`, `scan`, `expire`, `type/zset` and `type/list` had 569 passes and one failure.
+That test, of `WATCH` across `SELECT`, follows the unsupported `SWAPDB` tests, and its commands give the expected reply on a new connection.
+
+With a slot move every 20 to 400 ms of simulated time, `FLUSHALL` failed in 12 of 60 seeds. A group flushes all its slots or none, so one that gains an unflushed slot after its own flush
+cannot go on without emptying the others twice.

@@ -107,7 +107,8 @@ class GrowthTest {
     runCommand("move-slots --slots 0-16383 --to 0");
     runCommand("rebalance --sample-time 100ms --empty-group 0");
     runCommand("remove-group --group 0");
-    Conditions.waitUntil("the exit of group 0", () -> cluster.getProcess().children().count() == 4);
+    // Group 1, its witness and the gateway remain.
+    Conditions.waitUntil("the exit of group 0", () -> cluster.getProcess().children().count() == 5);
     assertRefused("move-slots --slots 5 --to 0", "group 0 was removed");
     runCommand("status --check");
   }
