@@ -343,3 +343,5 @@ So no rule was found that serves every redis-py client. The number of four stall
 
 Not read: the tests of `admin`, `backup`, `cli`, `client` and `connection`; those of `records`, `storage`, `store`, `topology` and `transport`, except for a few diffs, the names of some deleted cases and the oracle of `RandomBallotsTest`;
 the simulator's `backup`, `gateway` and `model` packages, and most of `host` and `serving`; and most new tests. So the sections on pushed watermarks and on backups are judged only for their acceptance tests.
+
+After that reading, the Lettuce and ioredis cases got expected failures and known issues. `ChangeFeedTest` expects the new wording of the error for `RJ.CHANGES` inside `RJ.TXN`.

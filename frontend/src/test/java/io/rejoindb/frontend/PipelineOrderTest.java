@@ -335,6 +335,16 @@ class PipelineOrderTest extends FrontendTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a pause within a pipeline of ioredis is taken for its end",
+      withExceptions = AssertionError.class)
+  void pipelineOfIoredisGetsNoHoleAfterAPause() throws IOException {
+    refuseWritesAndBecomeLeader(createIoredisHandshake("6.2.0"), "INCR b");
+
+    assertThat(client.call("INCR b")).startsWith("-");
+  }
+
+  @Test
   void ioredisGetsTheRestOfItsPipelineRedirectedAndKeepsItsConnection() throws IOException {
     startLeader();
     client.callAll(createIoredisHandshake("6.2.0").toArray(String[]::new));

@@ -2,6 +2,7 @@ package io.rejoindb.acceptance.clients;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -369,6 +370,22 @@ class StockClientsTest {
     LocalCluster cluster = startCluster();
 
     verifyRollingRestart(cluster, CounterClient.connectLettuce(getAddresses(cluster)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Lettuce queues the command for its closed connection while that node is listed",
+      withExceptions = AssertionError.class)
+  void lettuceWithTheDefaultTimeoutLeavesALeaderThatDoesNotReturn() throws Exception {
+    LocalCluster cluster = startCluster();
+    CounterClient client = clusters.closeLater(CounterClient.connectLettuce(getAddresses(cluster)));
+    String key = KEY_OF_EACH_GROUP.getFirst();
+    assertThat(client.increment().incrementCounter(key)).isOne();
+
+    cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().getFirst())).kill();
+
+    assertThatCode(() -> assertThat(client.increment().incrementCounter(key)).isEqualTo(2))
+        .doesNotThrowAnyException();
   }
 
   /** A command that Lettuce has queued for its closed connection waits for its timeout. */

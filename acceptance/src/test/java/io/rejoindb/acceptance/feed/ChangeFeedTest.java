@@ -153,7 +153,8 @@ class ChangeFeedTest {
     assertError(connection.call("RJ.CHANGES", "b", cursor, "BLOCK", "-1"), "ERR BLOCK must be");
     assertError(connection.call("RJ.CHANGES", "b", cursor, "COPY"), "ERR syntax");
     assertError(
-        connection.call("RJ.TXN", "b", "DO", "3", "RJ.CHANGES", "b", "NOW"), "not allowed inside");
+        connection.call("RJ.TXN", "b", "DO", "3", "RJ.CHANGES", "b", "NOW"),
+        "is not a command that");
     try (var other =
         new RespConnection(
             cluster.getProcess(cluster.waitForLeader(new GroupId(1))).getAddress())) {
