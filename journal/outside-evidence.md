@@ -73,3 +73,9 @@ The published figure for power cuts with two trusted witnesses was 0.2 s, and is
 The rest is probably older: with a member and a witness down, two waits of 3 s outlast the model's window of 5 s. That was not checked on the earlier build.
 
 Still open: a group with three data members and its witness stalls while the witness restarts. Demoting the witness takes four data voters. A step that the witness itself acknowledges would avoid that.
+
+## A second reading of the limits
+
+A model that wrote none of the code tried to refute the limits in the guarantees, by argument only. It could not refute the lost tail or the wrong clocks, nor the first two
+cases in a cluster of one group. With several groups, confirming each read and write at the observers would prevent those two, without clocks, so "no protocol can" was too strong.
+The vouching witness is a choice for availability: three of five data disks are intact in that case, and a group without a witness would wait and lose nothing.
