@@ -345,3 +345,19 @@ Not read: the tests of `admin`, `backup`, `cli`, `client` and `connection`; thos
 the simulator's `backup`, `gateway` and `model` packages, and most of `host` and `serving`; and most new tests. So the sections on pushed watermarks and on backups are judged only for their acceptance tests.
 
 After that reading, the Lettuce and ioredis cases got expected failures and known issues. `ChangeFeedTest` expects the new wording of the error for `RJ.CHANGES` inside `RJ.TXN`.
+
+Another model that wrote none of the changes read every edit to tests and to the simulator from 761c5f83 to f5e7a65f, and also ran nothing. These are weaker:
+
+| Test | What it could hide | What would restore it |
+| --- | --- | --- |
+| Unlisted: `SeededRun.requireRebuild`, `GroupRebuilder` | The limit rose from 30 requests to 35. After five, the operator kills every data process and empties every volume, the recipient's too, whether or not a refusal names it. Before, it emptied only other members with a history. A rebuild that its own base log or a duplicate blocks needlessly now passes. | Stop or empty only what a refusal names, and fail if it names nothing. |
+| `Operator.isBehindAbandonedEpoch` | It forces again whenever the observers lack the best forced history, without asking whether that has served clients. It also does so if they know no history, or the obstacle is a witness's position, where the new rule does not apply. So a history that served without its sync is forced instead of failing the seed. | Require the new refusal, and that the history has acknowledged no client write. |
+| Three mutants of ballots in `RequestMutation` | They were deleted because the seeds missed them. That hides no failure of the product, but `SLOT_MOVES` is no evidence for the lock, the ballot of an assignment or the version floor. The tests that catch them were mutated only by hand. | Run those mutants against `RandomBallotsTest` automatically. |
+
+| Test | Verdict |
+| --- | --- |
+| Unlisted: `RandomBallotsTest` | The oracle is stricter: a recovery from a complete log may lose nothing. The workload is milder: about 53% of the forced recoveries truncate the log instead of 87%, with the same 200 seeds. The finding about `SlotsHaveOneOwner` stands, since [its mutant survives](slot-ballots.md#checks). |
+| `FORCE_RECOVERY_BEHIND_LATER_EPOCH`, `RepeatedForcedRecoveryTest` | The promise changed, and `BallotParticipant` does sync. Both still require a recovery without an operator. `RETURN_ABANDONED_VOLUMES` requires the refusal for the former input, and has a mutant. |
+| Unlisted: `GatewayMutationTest`, `SequencerTest` | As strict. A write's reply is now dropped and fetched again by design, so the mutant gives the repeat a new token instead, against the same checker. |
+| Unlisted: `GrowthTest`, `SlotBallotTest`, `SlotMoveFaultsTest`; and `ChangeFeedTest` | As strict: the exact count now includes the gateway, and three messages have new wording. |
+| `StockClientsTest`, `PipelineOrderTest`; unlisted: `GatewayProcessTest`, `GatewayCommandsTest` | Stricter: only new cases. The two expected failures answer the findings about Lettuce and ioredis. |

@@ -36,7 +36,15 @@ The simulator rebuilds only empty groups; `RebuildGroupTest` covers the upload o
 The proposal was to fix the seats' names and delete `replace-member`, because retired names could recover an old membership. A recovery needs matching volumes in a majority of its membership's seats,
 and an empty volume now counts only beside a witness or a declaration. So what remains needs outdated volumes in a majority of the seats, or the declaration of an intact member.
 With fixed names, the same old volumes start under the seats' own names, and every process has the same bytes apart from the names. The fault would be renamed, not removed.
-Renamed groups would need the discovery of names anyway, and a documented command would break. So names stay, and the fault bound counts a retired name as a copy of its seat. No second reader has checked this argument yet.
+Renamed groups would need the discovery of names anyway, and a documented command would break. So names stay, and the fault bound counts a retired name as a copy of its seat.
+
+A language model that wrote none of this tried to refute the argument, by reading only.
+
+- **It holds for fixed names, and for a cluster of one group.** The retired process could mark its volume, but not on a machine that is down, nor on a copy.
+  Fixed names would only move the case outside the wording of P1: today it can lose a write while a majority of the current members have intact disks.
+- **It is refuted for several groups.** The two runs are equal only while the observers have not saved the replacement: for 6 s, or while the group cannot reach them.
+  A leader could sync the entry that gives the seat away before it admits the new name, as moves and ballots do. Every recovery from an older log would then be refused, while the observers keep their volumes.
+  That costs one sync per replacement and none per write, and a replacement would wait for the observers. It is not implemented, so this case is a [known issue](../docs/known-issues.md#lost-writes-and-wrong-answers).
 
 ## A machine that returns
 

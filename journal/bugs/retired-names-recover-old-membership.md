@@ -29,4 +29,5 @@ A single group that has only a template needs an address file before a member ge
 `NeighborDiscoveryTest` and `MemberReplacerTest`. `RetiredMembersTest` is expected to fail, and shows a single group whose files no longer list a successor, or never did.
 
 **Outcome.** An empty volume no longer completes a recovery by itself, and every recovery hears the observers, so `RetiredMembersTest` passes. What remains needs outdated volumes in a majority of the seats.
-That is a limit of the guarantees, and [fixed names would not remove it](../rebuilding-a-group.md#member-names).
+In a cluster of one group that is a limit of the guarantees, and [fixed names would not remove it](../rebuilding-a-group.md#member-names).
+With several groups it is **open**: a sync of the replacement at the observers would close it. That comes from reading, and no test shows it.
