@@ -284,6 +284,7 @@ These await a second reader. [slot-ballots](slot-ballots.md) gives the reasons.
 | `SlotMoveFaultsTest` | Two tests that send moves directly first run `assign-slots`. The refusal of an unchecked forced recovery, and of a claim, are gone with their code. |
 | `CorruptRecoverySourceTest`, `DonatedRecoverySourceTest`, `LastSurvivorTest`, `ServerProcessTest` | The forced recovery ends with its ballot, as the command does. |
 | `BallotOperator`, `MoveRun` | Two faults of the new harness, after failed seeds. An outdated file could name only a group that was forced to before the first ballot, which breaks the protocol's second assumption and gave two owners; such files now need a ballot that precedes all faults. And no fault is aimed at that ballot, whose timeout assumes none. |
+| `GrowthTest` | It expects five processes after the removal instead of four, because `cluster up` now starts a gateway. |
 | `RandomBallotsTest` | Two faults of its oracle, after failed seeds: a write that a freeze held was overtaken by a later one, and released rows counted as surviving although the forced group had acquired them. |
 | The profile `SLOT_MOVES` | Ballots replace claims. 40% of the seeds lose entries instead of 25%. New invariant: only a forced group loses a slot without a release. Three mutants of claims are replaced by one of the ballot. Three more were dropped, because about 400 seeds each did not break their invariant; [other tests catch them](slot-ballots.md#checks). |
 

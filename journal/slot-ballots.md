@@ -71,7 +71,7 @@ All on a machine with a load of 50 to 280 on 32 cores, so no time was measured.
   It found one bug, in the table above.
 - The profile `SLOT_MOVES` adds consensus, disks and the check of linearizability. 550 seeds passed while it was written. Failures in other runs had two causes, both in the operator's model. One shows what the second assumption costs:
   a file that names only group 0, and a log of group 0 from before the first ballot, give two owners. The command additionally asks every leader for the groups that gossip has named, which the simulator does not model.
-- On real processes, `SlotBallotTest` loses two groups at once, and `EarlierDisputeTest` starts from a dispute of release 0.2.0.
+- On real processes, `SlotBallotTest` loses two groups at once and forces a grown cluster with outdated files, and `EarlierDisputeTest` starts from a dispute of release 0.2.0.
 
 | Mutant | `SLOT_MOVES` | Applied by hand to the tests of `records` |
 | --- | --- | --- |
@@ -82,6 +82,6 @@ All on a machine with a load of 50 to 280 on 32 cores, so no time was measured.
 | An assignment for any history is accepted | Not run | One of `BallotTest` fails |
 | The floor is not applied | Missed in 426 seeds | `RandomBallotsTest` and two of `SlotRecoveryTest` fail |
 | No `VERIFY` phase | Not run | One of `BallotTest` fails |
-| The function ignores unconfirmed owners | Not run | **Missed** by the 200 seeds of `RandomBallotsTest`, although it requires that a recovery from a complete log loses nothing. Probably such slots mostly go "empty" to the same group, which keeps its rows. |
+| The function ignores unconfirmed owners | Not run | **Missed** by the 200 seeds of `RandomBallotsTest`, although it requires that a recovery from a complete log loses nothing. Probably such slots mostly go "empty" to the same group, which keeps its rows. `AssignmentFunctionTest` fails. |
 
 A simulated seed has about two ballots, too few for their races.

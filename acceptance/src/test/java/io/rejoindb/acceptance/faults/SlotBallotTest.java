@@ -7,10 +7,12 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -97,6 +99,48 @@ class SlotBallotTest {
     cluster.waitUntilHealthy();
     runCommand("assign-slots");
     runCommand("status", "--check");
+  }
+
+  /** Neither the command's files nor the recovered log name the group that has the slot. */
+  @Test
+  void commandWithOutdatedFilesAssignsNothingInAGrownCluster() throws Exception {
+    cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Clusters.STABLE_LEADER));
+    GroupId firstGroup = new GroupId(0);
+    List<MemberName> members = cluster.getLayout().getMembers(firstGroup);
+    clusters.connect(cluster).execute(Commands.increment(LOST_KEY, 1));
+    cluster.kill(members);
+    Path outdatedDirectory = clusters.createDirectory().resolve("copy");
+    Directories.copyTree(cluster.getConfig().getFile().getParent(), outdatedDirectory);
+    Map<MemberName, Path> volumes = new HashMap<>();
+    for (MemberName name : members) {
+      volumes.put(
+          name, cluster.getVolumes().copyIdleVolume(name, cluster.getVolumes().getVolume(name)));
+    }
+    cluster.start(members);
+    cluster.addGroups(2);
+    runCommand("move-slots", "--slots=3300", "--to=1");
+    RejoinClient client = clusters.connect(cluster);
+    client.execute(Commands.increment(LOST_KEY, 1));
+    cluster.kill(members);
+    exchangeVolumes(volumes);
+    cluster.start(members);
+    cluster.waitUntil(
+        firstGroup, status -> status.obstacle() == RecoveryObstacle.Kind.BEHIND_WATERMARK);
+
+    Cli.Result result =
+        Cli.run(
+            "force-recover",
+            "--config",
+            outdatedDirectory.resolve(ClusterConfig.FILE_NAME),
+            "--group=0",
+            "--accept-data-loss");
+
+    assertThat(result.errorOutput()).contains("group-changes is outdated");
+    assertThat(cluster.waitUntil(firstGroup, GroupStatus::hasLeader).available()).isFalse();
+    assertThat(runCommand("assign-slots")).contains("Slots 3300-3300 belong to other groups");
+    assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(3);
   }
 
   /** Attaches {@code volumes}, and replaces them in the map by those that were attached. */

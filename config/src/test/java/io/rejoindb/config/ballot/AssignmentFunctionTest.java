@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The copies that only builds before format 6 leave, and the size of a site. */
+/** Rare copies, most of which only builds before format 6 leave, and the size of a site. */
 class AssignmentFunctionTest {
   private static final GroupId FIRST = new GroupId(0);
   private static final GroupId SECOND = new GroupId(1);
@@ -53,6 +53,19 @@ class AssignmentFunctionTest {
 
     assertThat(plan.conflicts()).isEmpty();
     assertThat(plan.getSlots(SECOND)).isEqualTo(SLOTS);
+  }
+
+  @Test
+  void rowsThatAForcedRecoveryHasSavedAreKeptAlthoughNoLogHasTheirRelease() {
+    AssignmentPlan plan =
+        AssignmentFunction.computePlan(
+            createReports(
+                ALL_SLOTS.withNeedsConfirmation(true),
+                createOwner(MOVE_EPOCH).withNeedsConfirmation(true)),
+            Set.of());
+
+    assertThat(plan.getSlots(SECOND)).isEqualTo(SLOTS);
+    assertThat(plan.emptySlots()).isEqualTo(SlotSet.EMPTY);
   }
 
   @Test
