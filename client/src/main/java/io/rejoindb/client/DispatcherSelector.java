@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the I/O thread of a call. Each thread has its own connections, so a group's calls use one
@@ -38,21 +39,51 @@ final class DispatcherSelector {
     if (homeRouter == null) {
       return home;
     }
-    GroupLoad load =
-        loadsByGroup.computeIfAbsent(hint.getGroupId(), id -> new GroupLoad(call.startNanos));
     Dispatcher spread = selectByNumber(call.slot);
-    if (!load.isSpread(call, homeRouter) || spread.equals(home)) {
+    if (!getLoad(call, homeRouter).isSpread(call, homeRouter) || spread.equals(home)) {
       return home;
     }
-    GroupRouter router = spread.findRouter(call.slot);
+    return findOrPrepareConnectedRouter(spread, call, homeRouter) == null ? home : spread;
+  }
+
+  /**
+   * For a call from a callback. It stays on {@code current}, which saves a wake-up, unless that has
+   * a backlog of over twice the other thread's. Otherwise a closed loop would never spread.
+   */
+  Dispatcher selectDispatcher(Call<?> call, Dispatcher current) {
+    Dispatcher spread = selectByNumber(call.slot);
+    GroupRouter currentRouter = current.findRouter(call.slot);
+    if (currentRouter == null || spread.equals(current)) {
+      return current;
+    }
+    int pendingCount = getPendingCount(call, currentRouter);
+    if (pendingCount < MIN_BACKLOG_COUNT) {
+      return current;
+    }
+    GroupRouter router = findOrPrepareConnectedRouter(spread, call, currentRouter);
+    return router != null && 2 * getPendingCount(call, router) < pendingCount ? spread : current;
+  }
+
+  /** Returns null, and starts to connect, if {@code target} has no connection for {@code call}. */
+  private @Nullable GroupRouter findOrPrepareConnectedRouter(
+      Dispatcher target, Call<?> call, GroupRouter busyRouter) {
+    GroupRouter router = target.findRouter(call.slot);
     if (router != null && router.hasEstablishedConnection()) {
-      return spread;
+      return router;
     }
     // A leader at its connection limit refuses that thread, whose calls would then time out.
-    if (load.tryStartConnect(call.startNanos)) {
-      dispatchers.forEach(each -> each.prepareConnection(call.slot, homeRouter));
+    if (getLoad(call, busyRouter).tryStartConnect(call.startNanos)) {
+      dispatchers.forEach(each -> each.prepareConnection(call.slot, busyRouter));
     }
-    return home;
+    return null;
+  }
+
+  private GroupLoad getLoad(Call<?> call, GroupRouter router) {
+    return loadsByGroup.computeIfAbsent(router.getGroupId(), id -> new GroupLoad(call.startNanos));
+  }
+
+  private static int getPendingCount(Call<?> call, GroupRouter router) {
+    return router.shedder.getBacklog(call.getTrafficClass()).getPendingCount();
   }
 
   /** Concurrent updates may be lost, which only repeats one. */
@@ -67,8 +98,7 @@ final class DispatcherSelector {
 
     boolean isSpread(Call<?> call, GroupRouter homeRouter) {
       if (spreadEndNanos - call.startNanos < SPREAD_NANOS / 2
-          && homeRouter.shedder.getBacklog(call.getTrafficClass()).getPendingCount()
-              >= MIN_BACKLOG_COUNT) {
+          && getPendingCount(call, homeRouter) >= MIN_BACKLOG_COUNT) {
         spreadEndNanos = call.startNanos + SPREAD_NANOS;
       }
       return spreadEndNanos - call.startNanos > 0;

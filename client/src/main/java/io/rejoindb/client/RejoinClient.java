@@ -139,9 +139,11 @@ public final class RejoinClient implements AutoCloseable {
   private Dispatcher selectDispatcher(Call<?> call) {
     int currentIndex = findCurrentDispatcherIndex();
     int firstIndex = call.command.isLarge() ? ioThreadCount : 0;
+    DispatcherSelector selector = selectors.get(firstIndex / ioThreadCount);
     return currentIndex >= 0
-        ? dispatchers.get(firstIndex + currentIndex % ioThreadCount)
-        : selectors.get(firstIndex / ioThreadCount).selectDispatcher(call);
+        ? selector.selectDispatcher(
+            call, dispatchers.get(firstIndex + currentIndex % ioThreadCount))
+        : selector.selectDispatcher(call);
   }
 
   /**

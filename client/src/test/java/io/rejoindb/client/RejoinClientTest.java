@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -412,6 +413,54 @@ class RejoinClientTest {
 
       assertThat(first.standbySockets).hasSize(2);
     }
+  }
+
+  @Test
+  void spreadsAClosedLoopOfCallbacksWithABacklogOverAllThreads() throws InterruptedException {
+    try (RejoinClient twoThreads = createBuilder().ioThreadCount(2).build()) {
+      Set<Thread> threads = ConcurrentHashMap.newKeySet();
+
+      startClosedLoop(twoThreads, 200, threads);
+
+      waitUntil(() -> threads.size() == 2);
+      assertThat(first.standbySockets).hasSize(2);
+    }
+  }
+
+  @Test
+  void keepsAClosedLoopOfCallbacksWithoutABacklogOnOneConnection() throws InterruptedException {
+    try (RejoinClient twoThreads = createBuilder().ioThreadCount(2).build()) {
+      Set<Thread> threads = ConcurrentHashMap.newKeySet();
+
+      startClosedLoop(twoThreads, 8, threads);
+      Thread.sleep(SHORT_TIMEOUT.toMillis());
+
+      waitUntil(() -> first.dataRequests.size() > 100);
+      assertThat(threads).hasSize(1);
+      assertThat(first.standbySockets).hasSize(1);
+    }
+  }
+
+  /** Submits every write but the first from a callback, and collects the callbacks' threads. */
+  private static void startClosedLoop(RejoinClient target, int concurrency, Set<Thread> threads) {
+    AtomicInteger callCount = new AtomicInteger();
+    target.submit(
+        WRITE,
+        new Callback<>() {
+          @Override
+          public void onSuccess(Long result) {
+            threads.add(Thread.currentThread());
+            int submissionCount = callCount.get() == 0 ? concurrency : 1;
+            for (int index = 0; index < submissionCount; index++) {
+              target.submit(Commands.increment("key" + callCount.incrementAndGet(), 1), this);
+            }
+          }
+
+          @Override
+          public void onFailure(RejoinException failure) {
+            // Closing the client ends the loop.
+          }
+        });
   }
 
   @Test
