@@ -78,3 +78,30 @@ and ioredis passed a rolling restart that way, but `redis-cli` failed with "conn
 address of the first leader to stop. It keeps no slot map, so the likely cause is a `MOVED` from the other
 group, whose hint was a moment old. A replica now keeps its port open for 500 ms after it last led, and
 the test passed.
+
+## A closed loop that stayed on one client thread
+
+Once the Java client shared one connection per group, `bench --concurrency 512 --read-share 0.8` (orders, one
+group, 4 s after 8 s of warm-up) fell from 149k, 191k and 187k operations/s at 4e782122 to 101k, 102k and 112k
+at 78a3d755, with the same CPU time per operation.
+
+The first suspects were reads that wait behind writes, the pushed positions, and the leader's choice of event
+loops. The sockets' byte counts showed that reads and writes did have separate connections, but only one each,
+where 4e782122 had four each. A call from a callback always stayed on its I/O thread, and a group's first calls
+now all start on one thread. So a closed loop never left it, and one event loop of the leader ran all its reads.
+
+| Option for a call from a callback | |
+| --- | --- |
+| Always stay on the thread | The regression. |
+| Choose by slot under a backlog, as for other callers | With four threads, three calls in four would change threads. Not built. |
+| Move to the slot's thread if 16 calls of the class are pending here, and under half as many there | Chosen. A balanced loop stays on its threads, and a light one keeps one connection. |
+
+Alternating runs on 16 cores, with other jobs on the machine:
+
+| | 4e782122 | With the fix |
+| --- | --- | --- |
+| Operations/s | 188k, 196k, 213k | 187k, 200k, 206k |
+| Read p50, ms | 2.14, 2.01, 1.92 | 2.18, 2.01, 1.90 |
+| Server CPU per operation, µs | 49.2, 50.2, 48.2 | 51.8, 51.0, 49.2 |
+
+The remaining 2% to 5% of CPU time per operation was not investigated.
