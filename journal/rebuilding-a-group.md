@@ -58,3 +58,5 @@ After its member had been replaced elsewhere, a lost machine booted, caught up a
 
 It does not help if the leader's file is outdated, or with a template, which gives both processes one address. The old machine also gets the seat while its replacement does not answer. A restarted replacement then takes it back, and a paused one exits.
 A controller should therefore give a replacement a new name.
+
+The first rule for returning machines also held back a replacement on an empty volume until its address was published, and three tests of zombies failed. The rule now applies only to a volume that an earlier process has opened. Witnesses are exempt: two of one name that serve different groups must be able to displace each other, so that one exits.

@@ -69,12 +69,15 @@ final class Admission {
 
   /**
    * Returns whether the address file gives the name to the holder of {@code seat} and not to {@code
-   * newcomer}, whose volume is outdated or empty, as on a machine that has returned after its
-   * replacement.
+   * newcomer}, whose volume is outdated, as on a machine that has returned after its replacement. A
+   * volume with only one generation is new, so its process is a replacement whose address is
+   * published late.
    */
   private boolean isOutrankedByHolder(Progress newcomer, Seat seat) {
     Address configured = network.findConfiguredAddress(seat.name());
     return configured != null
+        && !seat.isWitness()
+        && newcomer.getReport().generations().size() > 1
         && !seat.isMatchedBy(newcomer.getReport().generations())
         && configured.equals(seat.address())
         && !configured.equals(newcomer.getReport().address());
