@@ -47,3 +47,20 @@ That test, of `WATCH` across `SELECT`, follows the unsupported `SWAPDB` tests, a
 
 With a slot move every 20 to 400 ms of simulated time, `FLUSHALL` failed in 12 of 60 seeds. A group flushes all its slots or none, so one that gains an unflushed slot after its own flush
 cannot go on without emptying the others twice.
+
+## Measurements
+
+`benchmarks/gateway.py`, once for each part with three rounds, at 2b248b56 on an otherwise idle 32-vCPU AMD EPYC VM, over loopback.
+
+| | Gateway | twemproxy | Direct | Target |
+| --- | --- | --- | --- | --- |
+| Median `GET`, µs | 439, 415, 391 | 375, 391, 367 | 375, 327, 319 | Met: one round trip (`PING` takes 135) and 50 more |
+| Median `SET`, µs | 1,783, 1,535, 1,767 | 1,631, 1,463, 1,743 | 1,431, 1,407, 1,479 | **Missed** in two rounds; the write also stores a token |
+| Thousand `GET` per CPU second of the proxy | 47, 49, 50 | 53, 48, 59 | | **Missed** in two rounds |
+| The same for `SET` | 34, 34, 36 | 38, 38, 40 | | **Missed** by a tenth |
+| `GET` in pipelines of 16 | 345, 354, 317 | 214, 219, 215 | | Met |
+| `SET` in pipelines of 16 | 223, 237, 267 | 212, 204, 223 | | Met |
+| Slowest write on 20,000 connections in a leader's restart, ms | 33, 26, 40 | | | Met: 50 |
+
+One client's pipelines of 100 `SET`s ran at 4,396, 13,158 and 13,889 a second by default, at 417, 517 and 548 with `--order connection`, and at 6,431, 12,346 and 15,267 in a namespace.
+No attempt has been made yet to close the gaps.
