@@ -362,3 +362,8 @@ Another model that wrote none of the changes read every edit to tests and to the
 | Unlisted: `GatewayMutationTest`, `SequencerTest` | As strict. A write's reply is now dropped and fetched again by design, so the mutant gives the repeat a new token instead, against the same checker. |
 | Unlisted: `GrowthTest`, `SlotBallotTest`, `SlotMoveFaultsTest`; and `ChangeFeedTest` | As strict: the exact count now includes the gateway, and three messages have new wording. |
 | `StockClientsTest`, `PipelineOrderTest`; unlisted: `GatewayProcessTest`, `GatewayCommandsTest` | Stricter: only new cases. The two expected failures answer the findings about Lettuce and ioredis. |
+
+## After the second readings
+
+`MutationTest.missingLogSyncIsDetected` now also removes the sync of the end mark. With only the log's sync removed, 1,020 of 2,000 seeds failed `Convergence` and none gave a wrong answer: the end mark
+reveals the lost tail, and a recovery no longer counts such a volume. With both removed, 3 of 1,000 lose an acknowledged write. The seeds and the assertion are unchanged. This change has had no second reading.

@@ -169,15 +169,15 @@ class MutationTest {
         "RefusedVolumesAreUnchanged");
   }
 
+  /** A synced end mark would reveal the lost tail, and turn the wrong answer into a refusal. */
   @Test
   void missingLogSyncIsDetected() throws Exception {
     var runner =
         MutantLoader.loadRunner(
             List.of(
                 new Patch(
-                    "SegmentWriter",
-                    "file.sync(); offset += batchBytes;",
-                    "offset += batchBytes;")),
+                    "SegmentWriter", "file.sync(); offset += batchBytes;", "offset += batchBytes;"),
+                new Patch("NewestSegmentFile", "file.sync();", "")),
             classDirectory);
 
     assertThat(
