@@ -51,6 +51,8 @@ class RequestMutationTest {
   }
 
   private static Stream<String> runSeeds(String scenarioName, int seedCount) {
-    return LongStream.range(0, seedCount).mapToObj(seed -> runner.apply(scenarioName, seed));
+    return LongStream.range(0, seedCount)
+        .parallel()
+        .mapToObj(seed -> runner.apply(scenarioName, seed));
   }
 }
