@@ -295,7 +295,7 @@ By the change's author; no second reader has judged these yet.
 | Test | What changed | Why |
 | --- | --- | --- |
 | `CompoundFaults` | A fifth of the forced recoveries become rebuilds with operator mistakes | The new fault |
-| `DuplicateProcessTest` | The scheduler that always restarts its duplicates now publishes each one's address. The limits are unchanged. | Its third process was an outdated volume at an unlisted address, which is a returned machine and must no longer displace. `RETURN_MACHINE_AFTER_REPLACEMENT` asserts that. |
+| `DuplicateProcessTest` | The scheduler that always restarts its duplicates now publishes each one's address. The limits are unchanged. **Undone**, together with the rule. | Its third process was an outdated volume at an unlisted address, which is a returned machine and must no longer displace. `RETURN_MACHINE_AFTER_REPLACEMENT` asserts that. |
 | `Operator` | It repeats `force-recover` for a forced history that the observers do not know | Such a history now refuses to recover by itself. |
 | `FORCE_RECOVERY_BEHIND_LATER_EPOCH`, `RepeatedForcedRecoveryTest` | They tell the observers of the forced history before the power cut | A script has no ballot, which does that in the product. Without it they are now `RETURN_ABANDONED_VOLUMES`. |
 | `SeededRun` | A seed that has lost every log must now be rebuilt | Stricter |
@@ -367,3 +367,6 @@ Another model that wrote none of the changes read every edit to tests and to the
 
 `MutationTest.missingLogSyncIsDetected` now also removes the sync of the end mark. With only the log's sync removed, 1,020 of 2,000 seeds failed `Convergence` and none gave a wrong answer: the end mark
 reveals the lost tail, and a recovery no longer counts such a volume. With both removed, 3 of 1,000 lose an acknowledged write. The seeds and the assertion are unchanged. This change has had no second reading.
+
+The slice report, which `SliceScriptTest` checks, took a stop 38 ms before the logged `ready` of its predecessor for an overlap. That line comes from a poll every 250 ms, while the next member
+polls the probe itself. The report now allows 0.5 s for that. This has had no second reading either.

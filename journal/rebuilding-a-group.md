@@ -60,3 +60,6 @@ It does not help if the leader's file is outdated, or with a template, which giv
 A controller should therefore give a replacement a new name.
 
 The first rule for returning machines also held back a replacement on an empty volume until its address was published, and three tests of zombies failed. The rule now applies only to a volume that an earlier process has opened. Witnesses are exempt: two of one name that serve different groups must be able to displace each other, so that one exits.
+
+**The rule is withdrawn.** After a partition, a recovery admitted the clone at the listed address, so that the restarted original no longer matched. It then waited for ever instead of exiting, and
+`DuplicateProcessTest` failed. A process that is held back needs a way to learn that it should exit. Commit ca94a129 has the last version, with its scenario and mutant.

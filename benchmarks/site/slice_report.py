@@ -16,6 +16,7 @@ from summarize import describe_values
 SIGNALS = ("SIGTERM", "SIGKILL")
 # `rejoindb merge --event` looks 1 s to either side.
 WINDOW_SECONDS = 2
+READY_LAG_SECONDS = 0.5
 CONTROL_DISTANCE_SECONDS = 5
 REPLICA_FIELDS = ["cores", "memory_mib", "socket_count", "thread_count"]
 
@@ -81,7 +82,8 @@ def list_control_windows(changes, group_count, start_time, end_time):
 
 def list_overlapping_restarts(actions):
     stopped_names, errors = defaultdict(set), []
-    for _, action, name in actions:
+    # A "ready" line is dated by a poll of its own machine, so the next member may have seen it earlier.
+    for _, action, name in sorted(actions, key=lambda row: row[0] - (READY_LAG_SECONDS if row[1] == "ready" else 0)):
         names = stopped_names[parse_name(name)[1]]
         if action in SIGNALS and parse_name(name)[1] is not None:
             errors += [f"{name} was stopped before {other} was ready" for other in names]

@@ -95,7 +95,6 @@ class DuplicateProcessTest {
 
     for (int round = 0; round < 4; round++) {
       ServerProcess newcomer = startDuplicate(name, volume, address);
-      cluster.getAddresses().publishAddresses(List.of(name));
       assertThat(holder.waitForExit(TIMEOUT)).isEqualTo(ServerProcess.EXIT_SUPERSEDED);
       volume = holder.getVolume();
       address = holder.getAddress();

@@ -341,14 +341,7 @@ public final class DataMember implements MemberBehavior {
             leaderHealth::isDegraded),
         new WitnessReplicator(state, timers, shared.messenger(), log, followers),
         new MembershipPlanner(
-            state,
-            timers,
-            shared.peers(),
-            shared.events(),
-            shared.declarations(),
-            log,
-            followers,
-            shared.ports().network()),
+            state, timers, shared.peers(), shared.events(), shared.declarations(), log, followers),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
         new ClockQuorum(timers, shared.ports().listener(), clock, followers));
   }

@@ -2,14 +2,12 @@ package io.rejoindb.consensus.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
-import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.PeerTable;
@@ -32,13 +30,11 @@ final class Admission {
   private final Timing timing;
   private final PeerTable peers;
   private final ProgressTable followers;
-  private final Network network;
   private final long termStartTime;
   private final Map<MemberName, Displacement> displacements = new HashMap<>();
   private final Set<GenerationId> replacedGenerations = new HashSet<>();
 
-  Admission(Timers timers, PeerTable peers, ProgressTable followers, Network network) {
-    this.network = network;
+  Admission(Timers timers, PeerTable peers, ProgressTable followers) {
     this.timers = timers;
     this.timing = timers.getTiming();
     this.peers = peers;
@@ -59,28 +55,12 @@ final class Admission {
                 && !progress.holds(seat)
                 && progress.isResponsive()
                 && !mayExitAsSuperseded(progress, seat)
-                && (!occupied || (progress.isCaughtUp() && !isOutrankedByHolder(progress, seat))))
+                && (!occupied || progress.isCaughtUp()))
         .max(
             Comparator.comparing(
                     (Progress progress) -> seat.isMatchedBy(progress.getReport().generations()))
                 .thenComparing(Progress::getMatchIndex))
         .orElse(null);
-  }
-
-  /**
-   * Returns whether the address file gives the name to the holder of {@code seat} and not to {@code
-   * newcomer}, whose volume is outdated, as on a machine that has returned after its replacement. A
-   * volume with only one generation is new, so its process is a replacement whose address is
-   * published late.
-   */
-  private boolean isOutrankedByHolder(Progress newcomer, Seat seat) {
-    Address configured = network.findConfiguredAddress(seat.name());
-    return configured != null
-        && !seat.isWitness()
-        && newcomer.getReport().generations().size() > 1
-        && !seat.isMatchedBy(newcomer.getReport().generations())
-        && configured.equals(seat.address())
-        && !configured.equals(newcomer.getReport().address());
   }
 
   /** Adds the step that admits a newcomer to {@code seat}, if one is due. */

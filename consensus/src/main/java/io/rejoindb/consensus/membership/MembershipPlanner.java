@@ -8,7 +8,6 @@ import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
-import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.DeclarationTable;
@@ -58,8 +57,7 @@ public final class MembershipPlanner {
       EventEmitter events,
       DeclarationTable declarations,
       ReplicatedLog log,
-      ProgressTable followers,
-      Network network) {
+      ProgressTable followers) {
     this.state = state;
     this.timers = timers;
     this.peers = peers;
@@ -68,7 +66,7 @@ public final class MembershipPlanner {
     this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
-    this.admission = new Admission(timers, peers, followers, network);
+    this.admission = new Admission(timers, peers, followers);
     this.syncProbe = new SyncProbe(timers, log, followers);
     this.removalDelayTimer =
         timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());

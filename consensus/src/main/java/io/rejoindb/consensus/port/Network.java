@@ -1,11 +1,8 @@
 package io.rejoindb.consensus.port;
 
 import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.model.Address;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
-import org.jspecify.annotations.Nullable;
 
 /** Connections to the other processes of the group. */
 public interface Network {
@@ -14,11 +11,6 @@ public interface Network {
 
   /** Gives the names and last known addresses of the group's members, to connect to as well. */
   void setMembership(Membership membership);
-
-  /** Returns the address that this process's address file or template gives {@code name}. */
-  default @Nullable Address findConfiguredAddress(MemberName name) {
-    return null;
-  }
 
   /** Returns the share of the packets to {@code peer} that were lost since the previous call. */
   default double takeLossRate(Peer peer) {

@@ -1,8 +1,6 @@
 package io.rejoindb.server.network;
 
-import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
@@ -19,18 +17,12 @@ public final class CoreEndpoint implements Network {
 
   private final HostedCore core;
   private final PeerListener listener;
-  private final MemberDirectory configuredAddresses;
   private final Runnable onMembershipChanged;
   private final Map<Peer, Route> routes = new HashMap<>();
   private @Nullable Membership membership;
 
-  CoreEndpoint(
-      HostedCore core,
-      PeerListener listener,
-      MemberDirectory configuredAddresses,
-      Runnable onMembershipChanged) {
+  CoreEndpoint(HostedCore core, PeerListener listener, Runnable onMembershipChanged) {
     this.core = core;
-    this.configuredAddresses = configuredAddresses;
     this.listener = listener;
     this.onMembershipChanged = onMembershipChanged;
   }
@@ -41,11 +33,6 @@ public final class CoreEndpoint implements Network {
     if (route != null) {
       route.link().write(new Frame.CoreMessage(core.number(), route.coreNumber(), envelope));
     }
-  }
-
-  @Override
-  public @Nullable Address findConfiguredAddress(MemberName name) {
-    return configuredAddresses.findAddress(name).orElse(null);
   }
 
   @Override

@@ -6,14 +6,12 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.codec.MessageCodec;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.LogSummary;
-import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
@@ -270,11 +268,6 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public double takeLossRate(Peer peer) {
     return cluster.getNetwork().getLinks().getLossRate(identity.address());
-  }
-
-  @Override
-  public @Nullable Address findConfiguredAddress(MemberName name) {
-    return cluster.getNetwork().getPublishedAddresses().get(name);
   }
 
   @Override

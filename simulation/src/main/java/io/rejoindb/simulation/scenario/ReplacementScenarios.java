@@ -5,9 +5,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
-import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
-import io.rejoindb.simulation.control.Scheduler;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.Member;
@@ -107,29 +105,5 @@ final class ReplacementScenarios {
     group.scheduler().assignSeat(added);
     script.requireConvergence();
     return replaced;
-  }
-
-  /**
-   * The machine of C is lost, and C moves to another address on an empty volume. The machine then
-   * boots and starts C at the old address.
-   */
-  static void returnMachineAfterReplacement(Script script) {
-    Scheduler scheduler = script.getGroup().scheduler();
-    ReplicaProcess lost = script.listProcesses("C").getFirst();
-    Member member = lost.getMember();
-    script.cutPower("C");
-    ReplicaProcess replacement =
-        scheduler.start(
-            member, script.getGroup().cluster().createVolume(), scheduler.drawFreeAddress());
-    scheduler.publishAddress(member);
-    script.requireConvergence();
-
-    ReplicaProcess returned = scheduler.start(member, lost.getVolume(), lost.getAddress());
-    script.check("nobody is displaced", !script.waitForEvents(ReplicaEvent.Kind.DISPLACED, 1));
-    script.check("the replacement runs", replacement.isRunning());
-
-    // An operator who gives the name back gets the old machine.
-    scheduler.publishAddress(member);
-    script.require("the replacement exits", () -> !replacement.isRunning() && returned.isRunning());
   }
 }

@@ -79,7 +79,6 @@ public enum Scenario {
   REBUILD_BESIDE_WITNESS(3, 1, RebuildScenarios::rebuildBesideWitness),
   REBUILD_BESIDE_LOG(3, 0, RebuildScenarios::rebuildBesideLog),
   RETURN_LOG_DURING_REBUILD(3, 0, RebuildScenarios::returnLogDuringRebuild),
-  RETURN_MACHINE_AFTER_REPLACEMENT(3, 0, ReplacementScenarios::returnMachineAfterReplacement),
   RETURN_ABANDONED_VOLUMES(3, 0, RebuildScenarios::returnAbandonedVolumes),
   ABANDON_REBUILD(3, 0, RebuildScenarios::abandonRebuild),
   FORCE_RECOVERY_BEHIND_LATER_EPOCH(3, 0, ForcedRecoveryScenarios::forceRecoveryBehindLaterEpoch),

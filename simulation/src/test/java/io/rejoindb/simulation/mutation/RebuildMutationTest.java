@@ -25,7 +25,6 @@ class RebuildMutationTest {
           the lost history is no ancestor ~ REBUILD_BESIDE_WITNESS ~ model.History ~ other.epoch() < epoch() ~ false
           a running log is ignored ~ REBUILD_BESIDE_LOG ~ RebuildBase ~ report.kind() == MemberKind.DATA ~ false
           a base log outlasts a returned log ~ RETURN_LOG_DURING_REBUILD ~ Fencing ~ history.isRebuildBase() && ~ false &&
-          a returned machine displaces its replacement ~ RETURN_MACHINE_AFTER_REPLACEMENT ~ membership.Admission ~ configured != null ~ false
           an abandoned history recovers by itself ~ RETURN_ABANDONED_VOLUMES ~ ObserverReports ~ watermarks.isEmpty() ~ true
           """)
   void scenarioFails(
