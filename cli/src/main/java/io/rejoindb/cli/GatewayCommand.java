@@ -2,9 +2,9 @@ package io.rejoindb.cli;
 
 import io.rejoindb.cli.options.ConfigOption;
 import io.rejoindb.cli.options.PositiveIntegerConverter;
+import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.gateway.command.Namespace;
 import io.rejoindb.gateway.ordering.CommandOrder;
 import io.rejoindb.gateway.process.GatewayMain;
 import io.rejoindb.gateway.process.GatewayOptions;

@@ -3,6 +3,7 @@ package io.rejoindb.gateway.command;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.client.SlotKeys;
+import io.rejoindb.commands.namespace.KeyedCommand;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.ReplicaCommands;
 import io.rejoindb.gateway.ordering.SlotCommand;

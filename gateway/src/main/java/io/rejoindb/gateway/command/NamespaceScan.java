@@ -2,6 +2,7 @@ package io.rejoindb.gateway.command;
 
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
+import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.resp.Reply;

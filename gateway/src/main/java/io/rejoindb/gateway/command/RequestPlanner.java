@@ -1,5 +1,7 @@
 package io.rejoindb.gateway.command;
 
+import io.rejoindb.commands.namespace.KeyedCommand;
+import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;

@@ -1,7 +1,7 @@
 package io.rejoindb.gateway.process;
 
+import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.gateway.command.Namespace;
 import io.rejoindb.gateway.ordering.CommandOrder;
 import java.nio.file.Path;
 import java.time.Duration;

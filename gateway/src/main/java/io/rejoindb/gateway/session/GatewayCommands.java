@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.connection.command.InfoReply;
@@ -7,7 +8,6 @@ import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.connection.command.LocalCommandTable;
 import io.rejoindb.connection.command.ServerReplies;
-import io.rejoindb.gateway.command.Namespace;
 import io.rejoindb.resp.Reply;
 import java.time.Instant;
 import java.util.List;

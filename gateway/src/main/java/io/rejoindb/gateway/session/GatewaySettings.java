@@ -1,6 +1,6 @@
 package io.rejoindb.gateway.session;
 
-import io.rejoindb.gateway.command.Namespace;
+import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.gateway.ordering.CommandOrder;
 import io.rejoindb.gateway.ordering.Sequencer;
 import java.time.Duration;

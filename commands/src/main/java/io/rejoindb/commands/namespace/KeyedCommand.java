@@ -1,4 +1,4 @@
-package io.rejoindb.gateway.command;
+package io.rejoindb.commands.namespace;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.resp.Reply;
@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
  *
  * @param replyMapper turns the replica's reply into the client's
  */
-record KeyedCommand(CommandSpec spec, byte[][] words, UnaryOperator<Reply> replyMapper) {
-  int computeSlot() {
+public record KeyedCommand(CommandSpec spec, byte[][] words, UnaryOperator<Reply> replyMapper) {
+  public int computeSlot() {
     return spec.computeSlot(words);
   }
 
   /** Maps an array with one reply for each of {@code mappers}, and returns any other as it is. */
-  static Reply mapReplies(List<UnaryOperator<Reply>> mappers, Reply reply) {
+  public static Reply mapReplies(List<UnaryOperator<Reply>> mappers, Reply reply) {
     return reply instanceof Reply.Array(List<Reply> replies)
         ? Reply.array(
             IntStream.range(0, replies.size())

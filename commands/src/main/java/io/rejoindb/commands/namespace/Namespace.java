@@ -1,6 +1,6 @@
-package io.rejoindb.gateway.command;
+package io.rejoindb.commands.namespace;
 
-import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.Invocation;
@@ -32,7 +32,7 @@ public final class Namespace {
 
   private Namespace(String name, int database) {
     this.name = name;
-    prefix = encodeWord("{" + name + "}:" + database + ":");
+    prefix = ("{" + name + "}:" + database + ":").getBytes(US_ASCII);
     slot = HashSlots.computeSlot(prefix);
   }
 
@@ -49,42 +49,42 @@ public final class Namespace {
     return name;
   }
 
-  Namespace withDatabase(long database) {
+  public Namespace withDatabase(long database) {
     if (database < 0 || database >= DATABASE_COUNT) {
       throw new CommandException("ERR DB index is out of range");
     }
     return new Namespace(name, (int) database);
   }
 
-  int getSlot() {
+  public int getSlot() {
     return slot;
   }
 
   /** Returns the glob pattern of the stored keys of all databases. */
-  byte[] createPatternOfAllDatabases() {
-    return encodeWord("{" + name + "}:*");
+  public byte[] createPatternOfAllDatabases() {
+    return ("{" + name + "}:*").getBytes(US_ASCII);
   }
 
   /** Returns the stored form of a key, or of a glob pattern. */
-  byte[] addPrefix(byte[] key) {
+  public byte[] addPrefix(byte[] key) {
     byte[] stored = Arrays.copyOf(prefix, prefix.length + key.length);
     System.arraycopy(key, 0, stored, prefix.length, key.length);
     return stored;
   }
 
   /** Returns the client's form of a stored key, or {@code reply} if it is no bulk string. */
-  Reply removePrefix(Reply reply) {
+  public Reply removePrefix(Reply reply) {
     return reply instanceof Reply.Bulk(byte[] array, int offset, int length)
         ? Reply.bulk(array, offset + prefix.length, length - prefix.length)
         : reply;
   }
 
-  List<Reply> removePrefixes(List<Reply> keys) {
+  public List<Reply> removePrefixes(List<Reply> keys) {
     return keys.stream().map(this::removePrefix).toList();
   }
 
   /** Puts every key of a command, and of those that it runs, into this database. */
-  KeyedCommand rewriteCommand(CommandSpec spec, byte[][] clientWords) {
+  public KeyedCommand rewriteCommand(CommandSpec spec, byte[][] clientWords) {
     // Nested commands are ranges of the same words, so a word's identity gives its position. The
     // decoder returns one array for all empty words.
     byte[][] words = new byte[clientWords.length][];
@@ -146,7 +146,7 @@ public final class Namespace {
       if (arguments.getKeyword(index).equals("DB")) {
         byte[] target = arguments.getBytes(2);
         replacements.put(target, withDatabase(arguments.getLong(++index)).addPrefix(target));
-        replacements.put(arguments.getBytes(index), encodeWord("0"));
+        replacements.put(arguments.getBytes(index), "0".getBytes(US_ASCII));
       }
     }
   }
