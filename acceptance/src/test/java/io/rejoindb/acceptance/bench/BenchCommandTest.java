@@ -49,6 +49,19 @@ class BenchCommandTest {
   }
 
   @Test
+  void fixedScheduleRestartsOncePerInterval() throws Exception {
+    JsonObject report =
+        runBench(
+            "--scenario rolling-restart --restart-interval 250ms --group-size 3 --witnesses 0",
+            "--directory",
+            clusters.createDirectory());
+
+    LoadReports.assertCompleteWithoutViolation(report);
+    assertThat(report.get("restart_count").getAsLong()).isEqualTo(4);
+    assertThat(report.keySet()).contains("late_restart_count");
+  }
+
+  @Test
   void readsWaitForThePeerRoundTrip() throws Exception {
     JsonObject report =
         runBench(

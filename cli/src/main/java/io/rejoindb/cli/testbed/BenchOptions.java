@@ -67,6 +67,14 @@ public final class BenchOptions {
       description = "End with a phase at an average group's rate, on the same data.")
   Duration averageLoadDuration = Duration.ZERO;
 
+  @Option(
+      names = "--restart-interval",
+      paramLabel = "DURATION",
+      description =
+          "In a rolling restart, restart one member of each group per DURATION"
+              + " (default: 1s after the previous one has returned).")
+  @Nullable Duration restartInterval;
+
   @Mixin TrafficOptions traffic;
 
   @Option(
@@ -164,6 +172,10 @@ public final class BenchOptions {
   }
 
   private BenchPlan createPlan(int groupCount) {
+    if (restartInterval != null && !(restartInterval.isPositive() && scenario.isRollingRestart())) {
+      throw new ConfigException(
+          "--restart-interval must be positive, and needs a rolling restart as --scenario");
+    }
     Duration interval = duration.dividedBy(MAX_PLANNED_INTERVAL_COUNT);
     try {
       LoadOptions load =
@@ -181,6 +193,7 @@ public final class BenchOptions {
           load,
           duration,
           averageLoadDuration,
+          restartInterval,
           Quantities.parseByteCount(dataSize),
           Quantities.parseByteCount(backlogSize),
           !skipsCheck);

@@ -4,7 +4,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.bench.BenchCluster.Operation;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,8 +11,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
- * Restarts every data member, in all groups at once and in as many rounds as fit in the duration.
- * Each group waits until it is healthy before its next member stops.
+ * Restarts every data member, in all groups at once and on a {@link RestartSchedule}. Each group
+ * waits until it is healthy before its next member stops.
  *
  * <p>With faults, of every ten restarts the second is a kill and the fourth is on a bad volume,
  * alternately an empty and a rolled-back one.
@@ -22,7 +21,6 @@ final class RollingRestartScript implements Script {
   private static final int FAULT_PERIOD = 10;
   private static final int KILL_INDEX = 1;
   private static final int BAD_VOLUME_INDEX = 3;
-  private static final Duration RESTART_INTERVAL = Duration.ofSeconds(1);
 
   private final boolean injectsFaults;
   private final BooleanSupplier isExtended;
@@ -47,14 +45,13 @@ final class RollingRestartScript implements Script {
   }
 
   void restartGroup(ScenarioRun run, GroupId group) throws IOException, InterruptedException {
-    // Staggered, because otherwise every group would start a JVM at the same moment.
-    int groupCount = run.cluster.getLayout().groupCount();
-    Thread.sleep(RESTART_INTERVAL.multipliedBy(2L * group.value()).dividedBy(groupCount));
     List<MemberName> members = run.cluster.getLayout().getMembers(group);
+    RestartSchedule schedule = RestartSchedule.create(run, group);
     Set<MemberName> savedMembers = new HashSet<>();
     for (int index = 0;
-        index < members.size() || run.getRemainingTime().isPositive() || isExtended.getAsBoolean();
+        index < members.size() || schedule.hasRestart(index) || isExtended.getAsBoolean();
         index++) {
+      schedule.waitUntilDue(index);
       MemberName member = members.get(index % members.size());
       stopMember(run, member, savedMembers);
       long startNanos = System.nanoTime();
@@ -62,7 +59,6 @@ final class RollingRestartScript implements Script {
       run.cluster.waitUntilHealthy(group);
       run.recordElapsedMillis("longest_exec_to_voter_ms", startNanos);
       run.addCount("restart_count", 1);
-      Thread.sleep(RESTART_INTERVAL);
     }
   }
 

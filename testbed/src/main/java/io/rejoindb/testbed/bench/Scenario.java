@@ -53,6 +53,13 @@ public enum Scenario {
     return this == OVERLOAD ? KeyDistribution.HOT_GROUP : KeyDistribution.ZIPF;
   }
 
+  public boolean isRollingRestart() {
+    return switch (this) {
+      case ROLLING_RESTART, ROLLING_RESTART_FAULTY, ROLLING_RESTART_HOT, GROW -> true;
+      default -> false;
+    };
+  }
+
   Script createScript() {
     return switch (this) {
       case STEADY -> ScenarioRun::sleepUntilEnd;
