@@ -84,4 +84,5 @@ All on a machine with a load of 50 to 280 on 32 cores, so no time was measured.
 | No `VERIFY` phase | Not run | One of `BallotTest` fails |
 | The function ignores unconfirmed owners | Not run | **Missed** by the 200 seeds of `RandomBallotsTest`, although it requires that a recovery from a complete log loses nothing. Probably such slots mostly go "empty" to the same group, which keeps its rows. `AssignmentFunctionTest` fails. |
 
-A simulated seed has about two ballots, too few for their races.
+A simulated seed has about two ballots, too few for their races. `BallotMutationTest` therefore runs the mutants of the lock, the assignment's ballot, the floor
+and the unconfirmed owners against up to 3,000 seeds of `RandomBallotsTest`, which catch all four.

@@ -30,14 +30,19 @@ import org.junit.jupiter.api.Test;
  * ever had, and coordinators that interleave request by request, stop for any time and have
  * outdated files. {@code -Drejoindb.ballots.firstSeed} and {@code .seedCount} select other seeds.
  */
-class RandomBallotsTest {
+public class RandomBallotsTest {
   @Test
   void eachSlotHasOneOwnerWithItsWritesAndRisingVersions() {
     long firstSeed = Long.getLong("rejoindb.ballots.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("rejoindb.ballots.seedCount", 200))
         .parallel()
-        .forEach(seed ->
-            assertThatNoException().as("seed %d", seed).isThrownBy(() -> new Run(seed).execute()));
+        .forEach(
+            seed -> assertThatNoException().as("seed %d", seed).isThrownBy(() -> runSeed(seed)));
+  }
+
+  /** Runs one seed, for the mutation check. */
+  public static void runSeed(long seed) {
+    new Run(seed).execute();
   }
 
   private static final class Run {

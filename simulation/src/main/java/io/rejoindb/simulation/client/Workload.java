@@ -54,7 +54,7 @@ public final class Workload implements Observer {
     plan = load.plan;
     loop = cluster.getEnvironment().loop();
     random = load.random;
-    checker = new HistoryChecker(loop, group, load.history);
+    checker = new HistoryChecker(cluster, group, load.history);
     hosts = new ServingHosts(cluster, group, load.links, plan.serving(), checker);
     generator = load.generator;
     format = plan.initialFormat();

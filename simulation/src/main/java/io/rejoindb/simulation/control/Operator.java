@@ -1,11 +1,13 @@
 package io.rejoindb.simulation.control;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
@@ -70,11 +72,16 @@ public final class Operator {
     }
   }
 
-  /** Declares each volume lost for which a recovery waits, and returns whether there was any. */
+  /**
+   * Declares each volume lost for which a recovery must wait, and returns whether there was any. A
+   * needless wait gets no declaration, and so fails the run.
+   */
   public boolean declareAwaitedVolumesLost() {
     List<MemberName> names =
-        streamObstacles(RecoveryObstacle.Kind.WAITING_FOR_VOLUMES)
-            .flatMap(obstacle -> obstacle.members().stream())
+        listDataCores().stream()
+            .map(CoreHost::getStatus)
+            .filter(this::mustWaitForVolumes)
+            .flatMap(status -> requireNonNull(status.obstacle()).members().stream())
             .toList();
     if (names.isEmpty()) {
       return false;
@@ -91,6 +98,31 @@ public final class Operator {
         .filter(member -> names.contains(member.name()))
         .forEach(member -> declareLost(member, _ -> true));
     return true;
+  }
+
+  /** Returns whether the awaited members are damaged, and outnumber the intact witness voters. */
+  private boolean mustWaitForVolumes(ReplicaStatus status) {
+    RecoveryObstacle obstacle = status.obstacle();
+    if (obstacle == null || obstacle.kind() != RecoveryObstacle.Kind.WAITING_FOR_VOLUMES) {
+      return false;
+    }
+    Membership membership = requireNonNull(status.membership()).membership();
+    List<Member> members = scheduler.listMembers();
+    long silentCount =
+        membership.seats().stream()
+            .filter(seat -> !seat.isWitness() && !seat.isAbsent())
+            .filter(seat -> members.stream().noneMatch(member -> member.name().equals(seat.name())))
+            .count();
+    return members.stream()
+            .filter(member -> obstacle.members().contains(member.name()))
+            .allMatch(faultBound::isDamaged)
+        && obstacle.members().size() + silentCount
+            > members.stream().filter(member -> isIntactWitnessVoter(member, membership)).count();
+  }
+
+  private boolean isIntactWitnessVoter(Member member, Membership membership) {
+    Seat seat = membership.findSeat(member.name());
+    return member.isWitness() && seat != null && seat.isVoter() && !faultBound.isDamaged(member);
   }
 
   /**
@@ -186,19 +218,25 @@ public final class Operator {
 
   /**
    * Returns whether a recovery refuses because of a watermark of a higher epoch than any running
-   * member has, or because the observers do not know its forced history. An interrupted forced
-   * recovery leaves those states.
+   * member has, or because the observers know only other histories than its forced one, which has
+   * committed no client's write. An interrupted forced recovery leaves those states.
    */
   public boolean isBehindAbandonedEpoch() {
     List<Watermark> watermarks = cluster.getWatermarks().listWatermarks();
     History best = findBestHistory();
-    return best != null
-        && (watermarks.stream().anyMatch(watermark -> watermark.epoch() > best.epoch())
-            || (best.epoch() > 0
-                && watermarks.stream()
-                    .noneMatch(watermark -> watermark.historyId().equals(best.id()))))
-        && (reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK)
-            || reportsObstacle(RecoveryObstacle.Kind.DIVERGED));
+    if (best == null) {
+      return false;
+    }
+    if (watermarks.stream().anyMatch(watermark -> watermark.epoch() > best.epoch())) {
+      return reportsObstacle(RecoveryObstacle.Kind.BEHIND_WATERMARK)
+          || reportsObstacle(RecoveryObstacle.Kind.DIVERGED);
+    }
+    return best.epoch() > 0
+        && !committedLog.hasClientWrite(best.id())
+        && !watermarks.isEmpty()
+        && watermarks.stream().noneMatch(watermark -> watermark.historyId().equals(best.id()))
+        && streamObstacles(RecoveryObstacle.Kind.BEHIND_WATERMARK)
+            .anyMatch(obstacle -> obstacle.members().isEmpty());
   }
 
   /**
@@ -218,7 +256,10 @@ public final class Operator {
   private boolean lacksMajority(History forced) {
     List<Member> members = scheduler.listDataMembers();
     return members.stream()
-            .filter(member -> faultBound.isDamaged(member) || holdsAncestor(member, forced))
+            .filter(member ->
+                faultBound.isDamaged(member)
+                    || (holdsAncestor(member, forced)
+                        && !committedLog.hasCommitted(forced.id(), member)))
             .count()
         > members.size() / 2;
   }

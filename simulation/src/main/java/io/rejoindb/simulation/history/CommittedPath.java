@@ -12,7 +12,7 @@ final class CommittedPath {
 
   final GroupId group;
   final boolean hasOtherGroups;
-  private final HistoryId historyId;
+  final HistoryId historyId;
   private final List<Commit> commits = new ArrayList<>();
 
   CommittedPath(GroupId group, boolean hasOtherGroups, HistoryId historyId, Step root) {

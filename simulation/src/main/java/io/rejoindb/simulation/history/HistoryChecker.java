@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.host.ClientRequest;
+import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.host.ProcessClocks;
@@ -36,6 +37,7 @@ import java.util.Set;
  * fail a run, but cannot hide a wrong reply.
  */
 public final class HistoryChecker implements Observer, ServingHosts.Listener {
+  private final Cluster cluster;
   private final EventLoop loop;
   private final GroupId group;
   private final ClusterHistory clusterHistory;
@@ -51,10 +53,11 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   /** The writes that have no result yet, by their first command. */
   private final Map<List<String>, Operation> openWrites = new HashMap<>();
 
-  public HistoryChecker(EventLoop loop, GroupId group, ClusterHistory clusterHistory) {
+  public HistoryChecker(Cluster cluster, GroupId group, ClusterHistory clusterHistory) {
+    this.cluster = cluster;
     this.group = group;
     this.clusterHistory = clusterHistory;
-    this.loop = loop;
+    loop = cluster.getEnvironment().loop();
     root =
         Step.createRoot(SlotOwnership.createInitial(clusterHistory.layout.getInitialSlots(group)));
     evaluator = clusterHistory.evaluator;
@@ -219,6 +222,7 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
             "ReadsResolveUnknownOutcomes", write + " is executed after the reply " + write.reply);
       }
       PipelineOrder.checkWrite(path, write);
+      cluster.notifyObservers(observer -> observer.onClientWriteCommitted(path.historyId));
     }
     if (!step.hasResult()) {
       evaluator.evaluateStep(path, step);

@@ -195,7 +195,7 @@ public final class Cluster {
     return sync;
   }
 
-  void notifyObservers(Consumer<Observer> notification) {
+  public void notifyObservers(Consumer<Observer> notification) {
     for (Observer observer : observers) {
       notification.accept(observer);
     }

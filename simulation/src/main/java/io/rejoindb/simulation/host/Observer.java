@@ -73,6 +73,9 @@ public interface Observer {
 
   default void onWriteAcknowledged(CoreHost core, ClientRequest write, LogPosition position) {}
 
+  /** A command of a client, rather than an entry of the leader's own, has changed the records. */
+  default void onClientWriteCommitted(HistoryId history) {}
+
   default void onWriteNotApplied(CoreHost core, ClientRequest write) {}
 
   default void onReadStarted(CoreHost core, ClientRequest read) {}

@@ -9,12 +9,15 @@ import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.host.CoreHost;
+import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.kernel.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,8 @@ public final class CommittedLog implements Observer {
   private final List<Listener> listeners = new ArrayList<>();
   private final Map<HistoryId, LogPosition> lastPositions = new HashMap<>();
   private final Map<HistoryId, LogIndex> firstServedIndexes = new HashMap<>();
+  private final Set<HistoryId> historiesWithClientWrites = new HashSet<>();
+  private final Map<HistoryId, Set<Member>> committingMembers = new HashMap<>();
   private @Nullable HistoryId newestHistory;
   private @Nullable Membership membership;
 
@@ -66,6 +71,20 @@ public final class CommittedLog implements Observer {
     return lastPositions.containsKey(history);
   }
 
+  /** Returns whether a process of {@code member} has committed an entry in {@code history}. */
+  public boolean hasCommitted(HistoryId history, Member member) {
+    return committingMembers.getOrDefault(history, Set.of()).contains(member);
+  }
+
+  public boolean hasClientWrite(HistoryId history) {
+    return historiesWithClientWrites.contains(history);
+  }
+
+  @Override
+  public void onClientWriteCommitted(HistoryId history) {
+    historiesWithClientWrites.add(history);
+  }
+
   @Override
   public void onServingStarted(CoreHost core, ServingSession session) {
     firstServedIndexes.putIfAbsent(session.history().id(), session.startIndex());
@@ -73,6 +92,9 @@ public final class CommittedLog implements Observer {
 
   @Override
   public void onEntriesCommitted(CoreHost core, HistoryId history, List<LogEntry> entries) {
+    committingMembers
+        .computeIfAbsent(history, _ -> new HashSet<>())
+        .add(core.getProcess().getMember());
     if (!lastPositions.containsKey(history)) {
       newestHistory = history;
       membership = null;

@@ -95,7 +95,7 @@ final class MoveRun {
     injectFaults();
     for (Participant participant : participants) {
       if (SeededRun.waitForConvergence(participant.group) == Verdict.ALL_LOGS_LOST) {
-        return Verdict.ALL_LOGS_LOST;
+        SeededRun.requireRebuild(participant.group);
       }
     }
     environment.loop().runFor(SETTLING_TIME);

@@ -24,11 +24,7 @@ import io.rejoindb.simulation.serving.GroupLinks;
 public final class SeededRun {
   static final long CONVERGENCE_TIMEOUT = 60 * SECOND;
   private static final int FEED_SEED_INTERVAL = 3;
-  private static final int MAX_REBUILD_REQUEST_COUNT = 35;
-
-  /** After this many requests, the operator empties the volumes that the refusals name. */
-  private static final int REBUILD_REFUSAL_COUNT = 5;
-
+  private static final int MAX_REBUILD_REQUEST_COUNT = 30;
   private static final long OPERATOR_DELAY = 2 * SECOND;
   private static final long MAX_EVENT_COUNT = 10_000_000;
 
@@ -117,21 +113,18 @@ public final class SeededRun {
         && environment.counters().getCount(FaultKind.FORCE_RECOVER) == 0) {
       group.checkers().provenReplicas().checkAdmissions();
     }
-    if (verdict != Verdict.ALL_LOGS_LOST) {
-      ballots.requireConfirmation();
-      load.finishRun();
-    } else {
+    if (verdict == Verdict.ALL_LOGS_LOST) {
       requireRebuild(group);
     }
+    ballots.requireConfirmation();
+    load.finishRun();
     return verdict;
   }
 
-  private static void requireRebuild(Group group) {
+  static void requireRebuild(Group group) {
+    GroupRebuilder rebuilder = new GroupRebuilder(group);
     for (int count = 0; count < MAX_REBUILD_REQUEST_COUNT; count++) {
-      GroupRebuilder rebuilder = new GroupRebuilder(group);
-      if (count == REBUILD_REFUSAL_COUNT) {
-        rebuilder.restartOnEmptyVolumes();
-      }
+      rebuilder.emptyRefusedVolume();
       rebuilder.requestBaseLog(group.scheduler().listDataMembers().getFirst());
       if (waitForConvergence(group) != Verdict.ALL_LOGS_LOST) {
         return;
