@@ -2,6 +2,7 @@ package io.rejoindb.acceptance.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
@@ -15,6 +16,8 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -90,6 +93,30 @@ class UnsupportedUpgradeTest {
     assertStartsWithCounter();
   }
 
+  @Test
+  void groupThatTheFirstReleaseHasForcedServesAfterFinalizeUpgrade() throws Exception {
+    startFirstRelease();
+    cluster.stopAll();
+    for (MemberName name : LAYOUT.getMembers(new GroupId(0))) {
+      if (!name.equals(MEMBER)) {
+        cluster.getVolumes().attachVolume(name, cluster.getVolumes().createEmptyVolume(name));
+      }
+    }
+    cluster.startAll();
+    Path earlierLauncher = Installation.getLauncherOf(Installation.EARLIER_VARIABLE);
+    runCommand(earlierLauncher, "force-recover", "--group=0", "--accept-data-loss");
+    runCommand(earlierLauncher, "verify");
+    cluster.stopAll();
+
+    installation.selectThisBuild();
+    cluster.startAll();
+    cluster.waitUntil(new GroupId(0), status -> status.advice().contains("finalize-upgrade"));
+    Cli.assertSucceeds("finalize-upgrade", "--config", cluster.getConfig().getFile());
+
+    cluster.waitUntilHealthy();
+    assertThat(clusters.connect(cluster).execute(Commands.increment("c", 1))).isEqualTo(2);
+  }
+
   /**
    * This build's commands do not work with that release, so its own create and check the cluster.
    */
@@ -115,12 +142,11 @@ class UnsupportedUpgradeTest {
     runCommand(launcher, "verify"); // Every member has then applied the key.
   }
 
-  private void runCommand(Path launcher, String command) throws Exception {
-    assertThat(
-            ExternalPrograms.runProgram(
-                launcher, command, "--config", cluster.getConfig().getFile()))
-        .as(command)
-        .isTrue();
+  private void runCommand(Path launcher, String... arguments) throws Exception {
+    List<Object> command = new ArrayList<>(List.of(launcher));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--config", cluster.getConfig().getFile()));
+    assertThat(ExternalPrograms.runProgram(command.toArray())).as("%s", command).isTrue();
   }
 
   private void assertStartsWithCounter() throws Exception {
