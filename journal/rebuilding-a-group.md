@@ -44,7 +44,7 @@ A language model that wrote none of this tried to refute the argument, by readin
   Fixed names would only move the case outside the wording of P1: today it can lose a write while a majority of the current members have intact disks.
 - **It is refuted for several groups.** The two runs are equal only while the observers have not saved the replacement: for 6 s, or while the group cannot reach them.
   A leader could sync the entry that gives the seat away before it admits the new name, as moves and ballots do. Every recovery from an older log would then be refused, while the observers keep their volumes.
-  That costs one sync per replacement and none per write, and a replacement would wait for the observers. It is not implemented, so this case is a [known issue](../docs/known-issues.md#lost-writes-and-wrong-answers).
+  That costs one sync per replacement and none per write, and a replacement waits for the observers. It is [implemented](bugs/retired-names-recover-old-membership.md).
 
 ## A machine that returns
 

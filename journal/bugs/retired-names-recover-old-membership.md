@@ -1,6 +1,6 @@
 # Retired names completed the recovery of an old membership
 
-**Found by** an independent test of the core. **Fixed, except in the cases below.**
+**Found by** an independent test of the core. **Fixed** for several groups; a limit of the guarantees for one.
 
 **Symptom.** `replace-member` had retired two names of a group of three. After a power cut, the third member returned on an old copy, and the scheduler also started the retired names.
 They recovered the old membership, served an old value, and acknowledged writes that were lost later. Only one member was damaged. Declaring the retired names lost, as `status` advised, did the same in a group of five.
@@ -30,4 +30,11 @@ A single group that has only a template needs an address file before a member ge
 
 **Outcome.** An empty volume no longer completes a recovery by itself, and every recovery hears the observers, so `RetiredMembersTest` passes. What remains needs outdated volumes in a majority of the seats.
 In a cluster of one group that is a limit of the guarantees, and [fixed names would not remove it](../rebuilding-a-group.md#member-names).
-With several groups it is **open**: a sync of the replacement at the observers would close it. That comes from reading, and no test shows it.
+
+**Several groups.** The observers saved a replacement only within 6 s, or later if the group could not reach them. `START_RETIRED_MEMBERS_ON_OLD_VOLUMES` lost a write in that window.
+Now a leader admits a process to a data seat without a generation only after it has synced the latest membership at the observers. The condition is in the membership, so a new leader repeats the sync.
+A recovery leaves such a seat absent. It never needs it: the seat matches no volume, and a majority must.
+
+Delaying the promotion instead would have overlapped the sync with the copy. But a recovery with placeholders commits only through a promotion, and only a committed position may be synced, so that could deadlock.
+A seat that `force-recover` left absent has no generation either, and so also waits for one sync. The mutant is `REPLACEMENT_IS_NOT_SYNCED`.
+The two mutants of the address files now remove this sync too, since it would hide them.

@@ -90,6 +90,10 @@ public final class Leadership {
     return callerSession.equals(session);
   }
 
+  @Nullable ServingSession findSession() {
+    return session;
+  }
+
   /** Returns the process that this one has just handed over to, and which may not lead yet. */
   public @Nullable Peer findSuccessor() {
     return successorTimer.isRunning() ? successor : null;

@@ -341,7 +341,14 @@ public final class DataMember implements MemberBehavior {
             leaderHealth::isDegraded),
         new WitnessReplicator(state, timers, shared.messenger(), log, followers),
         new MembershipPlanner(
-            state, timers, shared.peers(), shared.events(), shared.declarations(), log, followers),
+            state,
+            timers,
+            shared.peers(),
+            shared.events(),
+            shared.declarations(),
+            log,
+            followers,
+            observerSync::ensureSynced),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
         new ClockQuorum(timers, shared.ports().listener(), clock, followers));
   }

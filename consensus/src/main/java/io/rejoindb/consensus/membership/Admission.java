@@ -3,6 +3,7 @@ package io.rejoindb.consensus.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +32,21 @@ final class Admission {
   private final Timing timing;
   private final PeerTable peers;
   private final ProgressTable followers;
+  private final Predicate<LogIndex> ensureSyncedAtObservers;
   private final long termStartTime;
   private final Map<MemberName, Displacement> displacements = new HashMap<>();
   private final Set<GenerationId> replacedGenerations = new HashSet<>();
 
-  Admission(Timers timers, PeerTable peers, ProgressTable followers) {
+  Admission(
+      Timers timers,
+      PeerTable peers,
+      ProgressTable followers,
+      Predicate<LogIndex> ensureSyncedAtObservers) {
     this.timers = timers;
     this.timing = timers.getTiming();
     this.peers = peers;
     this.followers = followers;
+    this.ensureSyncedAtObservers = ensureSyncedAtObservers;
     this.termStartTime = timers.now();
   }
 
@@ -66,7 +74,7 @@ final class Admission {
   /** Adds the step that admits a newcomer to {@code seat}, if one is due. */
   void admitNewcomer(MembershipChange change, Seat seat) {
     Progress newcomer = findNewcomer(seat);
-    if (newcomer == null) {
+    if (newcomer == null || awaitsObservers(seat)) {
       return;
     }
     Report report = newcomer.getReport();
@@ -94,6 +102,15 @@ final class Admission {
               + " is replaced by the one at "
               + report.address());
     }
+  }
+
+  /**
+   * A data seat that was never admitted may have had another name. The observers must know that
+   * first, or the retired name could complete a recovery from an earlier membership.
+   */
+  private boolean awaitsObservers(Seat seat) {
+    return seat.isUnusedDataSeat()
+        && !ensureSyncedAtObservers.test(followers.getLatestMembership().index());
   }
 
   /**

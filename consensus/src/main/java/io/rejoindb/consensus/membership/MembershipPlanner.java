@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.membership;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Decides the leader's next membership entry: promotions first, then admissions and removals. */
 public final class MembershipPlanner {
@@ -57,7 +59,8 @@ public final class MembershipPlanner {
       EventEmitter events,
       DeclarationTable declarations,
       ReplicatedLog log,
-      ProgressTable followers) {
+      ProgressTable followers,
+      Predicate<LogIndex> ensureSyncedAtObservers) {
     this.state = state;
     this.timers = timers;
     this.peers = peers;
@@ -66,7 +69,7 @@ public final class MembershipPlanner {
     this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
-    this.admission = new Admission(timers, peers, followers);
+    this.admission = new Admission(timers, peers, followers, ensureSyncedAtObservers);
     this.syncProbe = new SyncProbe(timers, log, followers);
     this.removalDelayTimer =
         timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());

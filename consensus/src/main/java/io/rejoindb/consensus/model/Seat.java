@@ -36,6 +36,11 @@ public record Seat(
     return kind == MemberKind.WITNESS;
   }
 
+  /** Returns whether this is a data seat to which no process has been admitted under its name. */
+  public boolean isUnusedDataSeat() {
+    return !isWitness() && generation == null;
+  }
+
   public boolean isPlaceholder() {
     return isVoter() && vacant;
   }

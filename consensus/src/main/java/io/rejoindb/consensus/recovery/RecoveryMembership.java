@@ -48,7 +48,7 @@ final class RecoveryMembership {
         membership.countSeats(seat ->
             evidence.hasUsableVolume(seat)
                 && !placeholders.contains(seat.name())
-                && !(seat.isWitness() && seat.isAbsent()));
+                && !isAdmittedOnlyByLeader(seat));
     return voterShortfall <= 0 && usableCount >= Quorum.getSize(membership);
   }
 
@@ -94,6 +94,11 @@ final class RecoveryMembership {
         && evidence.listMissingMembers().isEmpty();
   }
 
+  /** An absent witness would raise the quorum, and a new name awaits a sync at the observers. */
+  private static boolean isAdmittedOnlyByLeader(Seat seat) {
+    return seat.isAbsent() && (seat.isWitness() || seat.isUnusedDataSeat());
+  }
+
   private Seat createSeat(Seat seat, Function<Peer, GenerationId> getNewGeneration) {
     if (retainedWitnesses.contains(seat.name())) {
       return admitReporter(evidence, seat, Role.VOTER, getNewGeneration);
@@ -101,7 +106,7 @@ final class RecoveryMembership {
     if (placeholders.contains(seat.name())) {
       return seat.vacate();
     }
-    if (seat.isAbsent() && (seat.isWitness() || !evidence.hasUsableVolume(seat))) {
+    if (isAdmittedOnlyByLeader(seat) || (seat.isAbsent() && !evidence.hasUsableVolume(seat))) {
       return seat;
     }
     if (evidence.hasUsableVolume(seat)) {

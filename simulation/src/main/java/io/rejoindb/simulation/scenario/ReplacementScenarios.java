@@ -3,8 +3,10 @@ package io.rejoindb.simulation.scenario;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.port.AddedMembers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.ExitCause;
@@ -47,13 +49,58 @@ final class ReplacementScenarios {
   static void startRetiredMembersBeforeOtherGroups(Script script) {
     Cluster cluster = script.getGroup().cluster();
     cluster.setAddedMembers(AddedMembers.NONE);
-    cluster.getWatermarks().setReachable(false);
     List<ReplicaProcess> retired =
-        startRetiredMembersBesideRollback(script, script::recordWatermark);
+        startRetiredMembersBesideRollback(
+            script,
+            () -> {
+              script.recordWatermark();
+              script.setObserversReachable(false);
+            });
     script.requireRefusal();
     cluster.getWatermarks().setReachable(true);
     script.requireObstacle("A", RecoveryObstacle.Kind.BEHIND_WATERMARK);
     retired.forEach(process -> process.crash(ExitCause.KILLED));
+  }
+
+  /**
+   * N and O replace A and B just before a power cut, and no address file lists them. The retired
+   * names and C start on copies from before that, so only the observers can refuse them.
+   */
+  static void startRetiredMembersOnOldVolumes(Script script) {
+    Group group = script.getGroup();
+    group.cluster().setAddedMembers(AddedMembers.NONE);
+    script.transferLeadership("C");
+    var copies = script.copyVolumes("ABC");
+    replaceMember(script, "A", "N");
+    replaceMember(script, "B", "O");
+    script.requireWrite();
+    script.cutPower("NOC");
+    group.checkers().faultBound().tolerateExcess();
+    script.startOn(copies);
+    script.tryWrite();
+    script.requireRefusal();
+    script.requireObstacleOnAnyMember(RecoveryObstacle.Kind.BEHIND_WATERMARK);
+    copies.keySet().stream()
+        .map(group.scheduler()::getProcess)
+        .forEach(process -> process.crash(ExitCause.KILLED));
+    script.restart("C");
+  }
+
+  /** Neither the leader, nor its successor, nor a recovery admits N before the observers answer. */
+  static void replaceMemberBeforeObserversAnswer(Script script) {
+    script.setObserversReachable(false);
+    giveSeatAway(script, "C", "N");
+    script.transferLeadership("B");
+    script.check("N is not admitted", !script.waitForEvents(ReplicaEvent.Kind.JOINED_EMPTY, 1));
+    script.cutPower("AB");
+    script.restart("AB");
+    script.setObserversReachable(true);
+    script.requireEvent(ReplicaEvent.Kind.BECAME_LEADER);
+    script.setObserversReachable(false);
+    script.requireWrite();
+    script.requireRole("N", Role.ABSENT);
+    script.setObserversReachable(true);
+    script.requireRole("N", Role.VOTER);
   }
 
   /**
@@ -86,6 +133,12 @@ final class ReplacementScenarios {
    * Cuts the power of {@code oldName}, gives its seat to {@code newName}, and returns its process.
    */
   static ReplicaProcess replaceMember(Script script, String oldName, String newName) {
+    ReplicaProcess replaced = giveSeatAway(script, oldName, newName);
+    script.requireConvergence();
+    return replaced;
+  }
+
+  private static ReplicaProcess giveSeatAway(Script script, String oldName, String newName) {
     Group group = script.getGroup();
     ReplicaProcess replaced = script.listProcesses(oldName).getFirst();
     Member added =
@@ -103,7 +156,6 @@ final class ReplacementScenarios {
           return membership != null && membership.findSeat(added.name()) != null;
         });
     group.scheduler().assignSeat(added);
-    script.requireConvergence();
     return replaced;
   }
 }

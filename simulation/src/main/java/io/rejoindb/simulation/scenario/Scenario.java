@@ -57,6 +57,9 @@ public enum Scenario {
       3, 0, ReplacementScenarios::startRetiredMembersWithOutdatedFiles),
   START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS(
       3, 0, ReplacementScenarios::startRetiredMembersBeforeOtherGroups),
+  START_RETIRED_MEMBERS_ON_OLD_VOLUMES(3, 0, ReplacementScenarios::startRetiredMembersOnOldVolumes),
+  REPLACE_MEMBER_BEFORE_OBSERVERS_ANSWER(
+      3, 0, ReplacementScenarios::replaceMemberBeforeObserversAnswer),
   RECOVER_BEFORE_OTHER_GROUPS(3, 0, ObserverScenarios::recoverBeforeOtherGroups),
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),

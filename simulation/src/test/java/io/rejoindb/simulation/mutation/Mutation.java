@@ -214,6 +214,7 @@ enum Mutation {
   RECOVERY_IGNORES_ADDED_MEMBERS(
       Scenario.START_RETIRED_MEMBERS,
       new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()"),
+      skipReplacementSync(),
       countOtherVolumesAsHeard()),
   RECOVERY_READS_ONLY_OWN_ADDRESS_FILE(
       Scenario.START_RETIRED_MEMBERS_WITH_OUTDATED_FILES,
@@ -221,7 +222,9 @@ enum Mutation {
           "RecoveryConditions",
           "other.report().addedMembers().stream()",
           "evidence.getOwn().report().addedMembers().stream()"),
+      skipReplacementSync(),
       countOtherVolumesAsHeard()),
+  REPLACEMENT_IS_NOT_SYNCED(Scenario.START_RETIRED_MEMBERS_ON_OLD_VOLUMES, skipReplacementSync()),
   TIMEOUT_REPLACES_OBSERVERS(
       Scenario.RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS,
       new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),
@@ -267,5 +270,9 @@ enum Mutation {
    */
   private static Patch countOtherVolumesAsHeard() {
     return new Patch("RecoveryConditions", "return unseen.isEmpty() ||", "return true ||");
+  }
+
+  private static Patch skipReplacementSync() {
+    return new Patch("membership.Admission", "|| awaitsObservers(seat)", "");
   }
 }
