@@ -4,10 +4,13 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/find-jdk.sh
+. scripts/select-runtime.sh
 . scripts/select-image.sh
+parse_runtime_setting
 select_image "$PWD"
 
 version=$("$image/rejoindb" --version)
+version=${version%%$'\n'*}
 name=rejoindb-${version##* }
 output_directory=${1:-target}
 mkdir -p "$output_directory"

@@ -17,7 +17,7 @@ assemble_image() (
   mkdir -p "$work_directory"/image/{lib/native,scripts}
   cd "$work_directory/image"
   cp ../rejoindb .
-  cp -r ../scripts/{find-jdk.sh,size-memory.sh,jvm} scripts/
+  cp -r ../scripts/{find-jdk.sh,read-limits.sh,select-runtime.sh,size-memory.sh,jvm} scripts/
   cp ../cli/target/lib/*.jar ../cli/target/rejoindb-cli-*.jar lib/
   "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 -cp '../cli/target/classes:../cli/target/lib/*' \
     io.rejoindb.cli.image.Desugarer lib/rejoindb-*.jar
@@ -28,7 +28,9 @@ assemble_image() (
   mv META-INF/native/*.so .
   rm -r META-INF
   cd ../..
-  build_id=$(sha256sum rejoindb scripts/*.sh scripts/jvm/* lib/*.jar | sha256sum)
+  # build-native.sh adds to the image later, so its inputs count as well.
+  build_id=$(find rejoindb scripts lib/*.jar ../scripts/build-native.sh ../native/pom.xml ../native/src/main \
+    -type f -exec sha256sum {} + | sort | sha256sum)
   echo "${build_id:0:16}" >lib/build-id
 )
 

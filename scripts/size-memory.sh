@@ -1,35 +1,7 @@
-# Sourced by ./rejoindb. docs/memory.md explains the sizes.
+# Sourced by ./rejoindb, after read-limits.sh. docs/memory.md explains the sizes.
 
 min_memory_mib=512
 default_memory_mib=4096
-
-# Usage: read_memory_limit FILE_SYSTEM_ROOT
-# Sets limit_mib to the least of the machine's memory and the limits of this process's cgroup and its
-# ancestors. Sets has_own_limit if its own cgroup has one; other replicas may share an ancestor's.
-read_memory_limit() {
-  read -r _ machine_kib _ <"$1/proc/meminfo"
-  limit_mib=$((machine_kib >> 10)) has_own_limit=
-  [ -r "$1/proc/self/cgroup" ] || return 0
-  while IFS=: read -r _ controllers own_cgroup; do
-    case ,$controllers, in
-      ,,) mount_point=$1/sys/fs/cgroup limit_name=memory.max ;;
-      *,memory,*) mount_point=$1/sys/fs/cgroup/memory limit_name=memory.limit_in_bytes ;;
-      *) continue ;;
-    esac
-    # A container without a cgroup namespace has its own cgroup at the mount point.
-    [ -d "$mount_point$own_cgroup" ] || own_cgroup=
-    cgroup=$own_cgroup/
-    while [ "$cgroup" != "${cgroup%/*}" ]; do
-      cgroup=${cgroup%/*}
-      [ -r "$mount_point$cgroup/$limit_name" ] || continue
-      read -r limit_bytes <"$mount_point$cgroup/$limit_name"
-      if [ "$limit_bytes" != max ] && [ $((limit_bytes >> 10)) -le "$machine_kib" ]; then
-        limit_mib=$((limit_bytes >> 20 < limit_mib ? limit_bytes >> 20 : limit_mib))
-        [ "$cgroup" != "$own_cgroup" ] || has_own_limit=true
-      fi
-    done
-  done <"$1/proc/self/cgroup"
-}
 
 # Sets memory_mib to REJOINDB_MEMORY, or exits with a message.
 parse_memory_setting() {

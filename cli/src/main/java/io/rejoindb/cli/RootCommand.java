@@ -233,7 +233,10 @@ public final class RootCommand {
     @Override
     public String[] getVersion() {
       String version = RootCommand.class.getPackage().getImplementationVersion();
-      return new String[] {"RejoinDB " + Objects.requireNonNullElse(version, "(unpackaged)")};
+      return new String[] {
+        "RejoinDB " + Objects.requireNonNullElse(version, "(unpackaged)"),
+        "Server runtime: " + System.getProperty("rejoindb.serverRuntime", "jvm")
+      };
     }
   }
 }

@@ -9,13 +9,18 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs the real scripts in a checkout whose Maven and JDK are stubs. */
+/** Runs the real scripts in a checkout whose Maven, JDK and native build are stubs. */
 class LauncherTest {
   private static final Path ROOT = Path.of(System.getProperty("rejoindb.root"));
   private static final String MAVEN_STUB =
@@ -38,6 +43,20 @@ class LauncherTest {
         esac
       done
       """;
+  private static final String NATIVE_BUILD_STUB =
+      """
+      echo compiled >> "$BUILD_LOG"
+      [ -z "$NO_COMPILER" ] || { echo "gcc is missing" > "$1/lib/server-failure"; exit 1; }
+      mkdir "$1/lib/server"
+      cat > "$1/lib/server/rejoindb-server" <<'END'
+      #!/bin/sh
+      [ -z "$REJOINDB_NATIVE_PROBE" ] || exit ${OLD_CPU:-0}
+      printf '%s\\n' native "pid=$$" "$@"
+      END
+      chmod +x "$1/lib/server/rejoindb-server"
+      """;
+
+  private final Map<String, String> environment = new HashMap<>(Map.of("REJOINDB_RUNTIME", "jvm"));
 
   @TempDir Path directory;
   private Path checkout;
@@ -49,7 +68,9 @@ class LauncherTest {
         List.of(
             "rejoindb",
             "scripts/find-jdk.sh",
+            "scripts/read-limits.sh",
             "scripts/size-memory.sh",
+            "scripts/select-runtime.sh",
             "scripts/select-image.sh",
             "scripts/build-image.sh",
             "scripts/jvm/common.options")) {
@@ -58,10 +79,11 @@ class LauncherTest {
           ROOT.resolve(script), checkout.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
     }
     for (String file :
-        List.of("pom.xml", "cli/pom.xml", ".mvn/jvm.config", "cli/src/main/A", "cli/src/main/B")) {
+        List.of("pom.xml", "cli/pom.xml", ".mvn/jvm.config", "cli/src/main/A", "cli/src/main/B", "native/pom.xml", "native/src/main/C")) {
       writeFile(checkout.resolve(file), file);
     }
     writeScript(checkout.resolve("mvnw"), MAVEN_STUB);
+    writeScript(checkout.resolve("scripts/build-native.sh"), NATIVE_BUILD_STUB);
     writeFile(directory.resolve("jdk/release"), "JAVA_VERSION=\"25.0.1\"\n");
     writeScript(directory.resolve("jdk/bin/java"), JAVA_STUB);
     writeScript(
@@ -150,6 +172,53 @@ class LauncherTest {
     assertThat(readOutput(start("restore-records"))).contains("LC_ALL=C.UTF-8");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"native", "auto", " Native\r"})
+  void compilesOnceAndExecutesOnlyTheServersNatively(String setting) throws Exception {
+    environment.put("REJOINDB_RUNTIME", setting);
+    environment.put("REJOINDB_JAVA_OPTIONS", "-Xmx300m -Dname=*");
+
+    for (String command : List.of("replica", "witness", "gateway")) {
+      Process process = start(command, "two words");
+      assertThat(readOutput(process))
+          .startsWith("native", "pid=" + process.pid())
+          .endsWith("-Xmx300m", "-Dname=*", command, "two words");
+    }
+    assertThat(readOutput(start("--version")))
+        .contains("io.rejoindb.cli.Main", "-Drejoindb.serverRuntime=native");
+    assertThat(Files.readAllLines(directory.resolve("builds"))).containsExactly("built", "compiled");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_COMPILER, true, gcc is missing",
+    "OLD_CPU, 1, x86-64-v3",
+    "REJOINDB_JAVA_OPTIONS, -Xlog:gc, -Xlog:gc",
+    "REJOINDB_JAVA_OPTIONS, -Dio.netty.noUnsafe=true, -Dio.netty.noUnsafe"
+  })
+  void fallsBackToTheJvmWithOneLine(String variable, String value, String reason) throws Exception {
+    environment.putAll(Map.of("REJOINDB_RUNTIME", "auto", variable, value));
+    buildImage();
+
+    Process process = start("replica");
+
+    assertThat(readOutput(process)).endsWith("io.rejoindb.cli.Main", "replica");
+    assertThat(process.errorReader().readAllLines()).singleElement().asString().contains(reason);
+    assertThat(countBuilds()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"native, gcc is missing", "graal, 'expected native, jvm or auto'"})
+  void refusesARuntimeThatItCannotProvide(String setting, String reason) throws Exception {
+    environment.putAll(Map.of("REJOINDB_RUNTIME", setting, "NO_COMPILER", "true"));
+
+    Process process = start("replica");
+
+    assertThat(readOutput(process)).isEmpty();
+    assertThat(process.errorReader().readAllLines().getLast()).contains(reason);
+    assertThat(process.waitFor()).isEqualTo(2);
+  }
+
   private Path buildImage() throws Exception {
     assertThat(readOutput(start("status"))).contains("status");
     return checkout.resolve(".build/current").toRealPath();
@@ -162,6 +231,7 @@ class LauncherTest {
     builder.environment().put("BUILD_LOG", directory.resolve("builds").toString());
     builder.environment().remove("REJOINDB_CACHE_DIRECTORY");
     builder.environment().put("LC_ALL", "C");
+    builder.environment().putAll(environment);
     return builder.start();
   }
 

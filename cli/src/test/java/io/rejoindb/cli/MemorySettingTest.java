@@ -96,8 +96,9 @@ class MemorySettingTest {
         new ProcessBuilder(
             "sh",
             "-euc",
-            ". \"$0\"; size_memory \"$1\"; echo $memory_mib $heap_mib; echo $memory_options",
-            System.getProperty("rejoindb.root") + "/scripts/size-memory.sh",
+            ". \"$0/read-limits.sh\"; . \"$0/size-memory.sh\"; size_memory \"$1\";"
+                + " echo $memory_mib $heap_mib; echo $memory_options",
+            System.getProperty("rejoindb.root") + "/scripts",
             root.toString());
     builder.environment().put("REJOINDB_MEMORY", setting);
     return builder.start();

@@ -1,16 +1,10 @@
 package io.rejoindb.platform.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -112,79 +106,19 @@ enum SystemCall {
 
   /** Returns the function's result, or the negated errno. Surplus arguments are ignored. */
   long call(long first, long second, long third, long fourth, long fifth) {
-    MemorySegment state = Downcall.CALL_STATE.get();
     while (true) {
       long register =
-          Downcall.invoke(this == OPEN, address, state, first, second, third, fourth, fifth);
+          Downcall.invoke(this == OPEN, address, first, second, third, fourth, fifth);
       long result =
           this == LSEEK || this == STRERROR || this == ALIGNED_ALLOC ? register : (int) register;
       // free returns nothing, and so leaves any value in the register.
       if (result != -1 || this == FREE) {
         return result;
       }
-      int errno = state.get(JAVA_INT, Downcall.ERRNO_OFFSET);
+      int errno = Downcall.getErrno();
       // An interrupted close has released its descriptor.
       if (errno != EINTR || this == CLOSE) {
         return -errno;
-      }
-    }
-  }
-
-  /** Linking a signature costs tens of milliseconds at start-up, so functions share one. */
-  private static final class Downcall {
-    static final long ERRNO_OFFSET =
-        Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
-
-    static final ThreadLocal<MemorySegment> CALL_STATE =
-        ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Linker.Option.captureStateLayout()));
-
-    private static final MethodHandle HANDLE =
-        linkSignature(Linker.Option.captureCallState("errno"));
-
-    /** For {@code open}, whose arguments after the second are variadic. */
-    private static final MethodHandle VARIADIC_HANDLE =
-        linkSignature(Linker.Option.captureCallState("errno"), Linker.Option.firstVariadicArg(2));
-
-    private static MethodHandle linkSignature(Linker.Option... options) {
-      return Linker.nativeLinker()
-          .downcallHandle(
-              FunctionDescriptor.of(
-                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-              options);
-    }
-
-    /** Searches as the dynamic linker does. The JDK's default lookup ignores LD_PRELOAD. */
-    static long findFunction(String name) {
-      long dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym").address();
-      try (Arena arena = Arena.ofConfined()) {
-        return invoke(
-            /* isVariadic= */ false,
-            dlsym,
-            CALL_STATE.get(),
-            0,
-            arena.allocateFrom(name).address(),
-            0,
-            0,
-            0);
-      }
-    }
-
-    static long invoke(
-        boolean isVariadic,
-        long function,
-        MemorySegment state,
-        long first,
-        long second,
-        long third,
-        long fourth,
-        long fifth) {
-      try {
-        MemorySegment target = MemorySegment.ofAddress(function);
-        return isVariadic
-            ? (long) VARIADIC_HANDLE.invokeExact(target, state, first, second, third, fourth, fifth)
-            : (long) HANDLE.invokeExact(target, state, first, second, third, fourth, fifth);
-      } catch (Throwable failure) {
-        throw new IllegalStateException("a call of the C library failed", failure);
       }
     }
   }
