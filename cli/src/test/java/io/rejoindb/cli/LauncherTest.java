@@ -79,7 +79,14 @@ class LauncherTest {
           ROOT.resolve(script), checkout.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
     }
     for (String file :
-        List.of("pom.xml", "cli/pom.xml", ".mvn/jvm.config", "cli/src/main/A", "cli/src/main/B", "native/pom.xml", "native/src/main/C")) {
+        List.of(
+            "pom.xml",
+            "cli/pom.xml",
+            ".mvn/jvm.config",
+            "cli/src/main/A",
+            "cli/src/main/B",
+            "native/pom.xml",
+            "native/src/main/C")) {
       writeFile(checkout.resolve(file), file);
     }
     writeScript(checkout.resolve("mvnw"), MAVEN_STUB);
@@ -186,7 +193,8 @@ class LauncherTest {
     }
     assertThat(readOutput(start("--version")))
         .contains("io.rejoindb.cli.Main", "-Drejoindb.serverRuntime=native");
-    assertThat(Files.readAllLines(directory.resolve("builds"))).containsExactly("built", "compiled");
+    assertThat(Files.readAllLines(directory.resolve("builds")))
+        .containsExactly("built", "compiled");
   }
 
   @ParameterizedTest

@@ -39,7 +39,8 @@ public final class InitializationFeature implements Feature {
     List<String> classNames = InitializerProbe.listClassNames(jarFiles);
     AuditedOperations audited =
         new AuditedOperations(Files.readAllLines(Path.of("audited-initializers.txt")));
-    Map<String, String> reasons = InitializerProbe.findRunTimeClasses(jarFiles, classNames, audited);
+    Map<String, String> reasons =
+        InitializerProbe.findRunTimeClasses(jarFiles, classNames, audited);
     Files.write(
         Path.of("run-time-classes.txt"),
         reasons.entrySet().stream().map(each -> each.getKey() + ": " + each.getValue()).toList());

@@ -13,7 +13,7 @@ public final class InitializerGuard {
   private static final String VERB = " uses the impure ";
 
   /** The second form is what the JVM throws for each later use of a rejected class. */
-  private static final Pattern REJECTION_MESSAGE = 
+  private static final Pattern REJECTION_MESSAGE =
       Pattern.compile("\\S+" + VERB + "\\S+|Could not initialize class \\S+");
 
   private InitializerGuard() {}
@@ -23,7 +23,11 @@ public final class InitializerGuard {
     List<StackFrame> frames = StackWalker.getInstance().walk(stack -> stack.skip(1).toList());
     String caller = frames.getFirst().getClassName();
     String initializer =
-        frames.stream().filter(InitializerGuard::isInitializer).findFirst().orElseThrow().getClassName();
+        frames.stream()
+            .filter(InitializerGuard::isInitializer)
+            .findFirst()
+            .orElseThrow()
+            .getClassName();
     AuditedOperations audited = AUDITED.get();
     if (!audited.allowsOperation(caller, operation)
         && !audited.allowsOperation(initializer, operation)) {

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
  * written {@code java.lang.Class.member}. Whatever is not listed counts as impure.
  */
 final class PureOperations {
-  private static final Pattern JDK_OPERATION = Pattern.compile("(java|javax|jdk|sun|com\\.sun)\\..*");
+  private static final Pattern JDK_OPERATION =
+      Pattern.compile("(java|javax|jdk|sun|com\\.sun)\\..*");
 
   private static final Pattern PURE_CLASS =
       Pattern.compile(

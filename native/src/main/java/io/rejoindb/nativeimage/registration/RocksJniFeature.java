@@ -48,7 +48,8 @@ public final class RocksJniFeature implements Feature {
   private static boolean isSimple(Method method) {
     return method
         .getName()
-        .matches("add|put|get|size|iterator|hasNext|next|append|valueOf|allocate\\w*|array|toString");
+        .matches(
+            "add|put|get|size|iterator|hasNext|next|append|valueOf|allocate\\w*|array|toString");
   }
 
   private static String readLibrary(ClassLoader loader) {

@@ -9,8 +9,7 @@ import java.util.zip.CRC32C;
 final class Crc32cSubstitution {
   @Substitute
   static int updateBytes(int crc, byte[] bytes, int offset, int end) {
-    return GlueFunctions.updateCrcFromArray(
-        crc, bytes, offset, end - offset);
+    return GlueFunctions.updateCrcFromArray(crc, bytes, offset, end - offset);
   }
 
   @Substitute

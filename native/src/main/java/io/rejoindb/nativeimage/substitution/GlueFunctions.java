@@ -29,8 +29,10 @@ final class GlueFunctions {
   @Uninterruptible(reason = "The collector must not move the array.")
   static int updateCrcFromArray(int crc, byte[] bytes, int offset, int byteCount) {
     long elementOffset =
-        LayoutEncoding.getArrayElementOffset(KnownIntrinsics.readHub(bytes).getLayoutEncoding(), offset)
+        LayoutEncoding.getArrayElementOffset(
+                KnownIntrinsics.readHub(bytes).getLayoutEncoding(), offset)
             .rawValue();
-    return updateCrc(crc, Word.objectToUntrackedPointer(bytes).rawValue() + elementOffset, byteCount);
+    return updateCrc(
+        crc, Word.objectToUntrackedPointer(bytes).rawValue() + elementOffset, byteCount);
   }
 }

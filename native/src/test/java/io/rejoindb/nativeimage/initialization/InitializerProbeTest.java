@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,9 +40,10 @@ class InitializerProbeTest {
       })
   void defersAnImpureInitializerEvenIfItCatchesEverything(String expression) throws IOException {
     String source =
-        "class A { static Object value; static { try { value = %s; } catch (Throwable t) {} } }";
+        "class A { static Object value; static { try { value = %s; } catch (Throwable t) {} } }"
+            .formatted(expression);
 
-    assertThat(probeSource(source.formatted(expression), List.of(), "A"))
+    assertThat(probeSource(source, List.of(), "A"))
         .hasEntrySatisfying("sample.A", reason -> assertThat(reason).contains("impure"));
   }
 
@@ -99,11 +101,20 @@ class InitializerProbeTest {
             directory.resolve("Sample.java"), "package sample; import java.util.*; " + source);
     assertThat(
             ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", "-cp", "", "-d", directory.toString(), file.toString()))
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-cp",
+                    "",
+                    "-d",
+                    directory.toString(),
+                    file.toString()))
         .isZero();
     return InitializerProbe.findRunTimeClasses(
         List.of(directory),
-        List.of(names).stream().map(name -> "sample." + name).toList(),
+        Stream.of(names).map(name -> "sample." + name).toList(),
         new AuditedOperations(audit));
   }
 }

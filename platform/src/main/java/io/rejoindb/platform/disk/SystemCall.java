@@ -107,8 +107,7 @@ enum SystemCall {
   /** Returns the function's result, or the negated errno. Surplus arguments are ignored. */
   long call(long first, long second, long third, long fourth, long fifth) {
     while (true) {
-      long register =
-          Downcall.invoke(this == OPEN, address, first, second, third, fourth, fifth);
+      long register = Downcall.invoke(this == OPEN, address, first, second, third, fourth, fifth);
       long result =
           this == LSEEK || this == STRERROR || this == ALIGNED_ALLOC ? register : (int) register;
       // free returns nothing, and so leaves any value in the register.
