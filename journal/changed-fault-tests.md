@@ -388,3 +388,8 @@ These answer the weaknesses that the second readings found. Seeds 0 to 23,999 pa
 | --- | --- | --- |
 | `START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS` | The observers become unreachable just before the power cut, not before the replacements | A replacement now waits for them |
 | Mutants `RECOVERY_IGNORES_ADDED_MEMBERS`, `RECOVERY_READS_ONLY_OWN_ADDRESS_FILE` | They also remove the sync of a replacement | The observers would refuse the recovery, and hide the mutant |
+
+## Confirmed slot maps
+
+`SlotMapConfirmerTest` replaces `GossipContactTest`, whose subject, three timeouts, is gone. Its four expected failures and its tests of isolation and pauses now pass in stronger forms.
+Two tests demanded a map that may be wrong: from an idle cluster without any leader, and from an isolated member of a single group, which may have missed an `add-groups`. Both are refused now. This has had no second reading.

@@ -7,14 +7,31 @@ A restarted member also served the layout's initial map for 12 to 14 ms.
 
 **Cause.** `CLUSTER SLOTS`, `SHARDS` and `NODES` were answered from the views in memory, however old or incomplete.
 
-**Fix.** They get `NOTAPPLIED` while `Topology.isSlotMapUnconfirmed`: the replica knows no leader and has received no gossip since its start or for 12 s (heartbeats are 10 s apart),
-it started under 1 s ago and lacks a group's view, or its gossip timer has resumed under 1 s ago after a gap of over 3 s. A cluster of one group is exempt. Requiring a leader or all views at all times would keep clients from connecting during a cold start, or while one group is down.
+## Options
 
-**Cost.** A client cannot connect if all its seeds are in that state: for up to 1 s longer in a cold start (0.36 s in one run with three groups), or while its seed is the only running process.
+| Option | Result |
+| --- | --- |
+| Three timeouts: 12 s without gossip, 1 s after a start, 1 s after a pause of 3 s | Built first. It left the start of an isolation, short pauses, replicas that are cut off together, and cold starts. Removed. |
+| The leader refuses a keyless command that may come from an old map | It [cannot tell](keyless-commands-omit-a-group.md) such a command from a correct one. |
+| List groups without slots, by an empty or repeated range | Not built: libraries that sort or index ranges by their ends could misroute keys. |
+| A move waits for every replica | Not built: one stopped process of 2,000 would block growth. |
+| Ask every leader for every map | 400 reads for each request, and no map while one group is down. It remains as the last step. |
+| Ask one leader for the list of groups, and only the omitted groups for their slots | Chosen: `SlotMapConfirmer`. |
 
-**Open.** The old map is still served in the first 12 s of an isolation, between the end of a shorter pause and the next views, and by replicas that are cut off together.
-A shorter timeout would not close the first gap, since views arrive after the move; only a move that waits for every replica would.
-A whole group behind a partition cannot tell that from an outage of the others, in which it must serve. Leaderless minorities of several groups could, if gossip carried the time since the last contact with any leader; that protocol change was not tried.
-After a cold start, a map lacks a move between two other groups until one of them has a leader. Commands with a key are redirected in all these cases; the others can [omit a group](keyless-commands-omit-a-group.md).
+## Why it is enough
 
-**Tests.** `GossipContactTest`. Its `withholdsTheMapWhileIsolatedTogetherWithANeighbor`, `withholdsTheMapAfterAShortPause`, `withholdsTheMapFromTheStartOfAnIsolation` and `mapOfAColdStartHasAMoveBetweenGroupsWithoutLeaders` are expected to fail.
+A wrong owner of a slot costs a redirection. Only a group that is missing from the map altogether gives a wrong answer. Let Y own a slot from before the request until the reply.
+
+1. A ballot had locked every group, with Y on its list, before Y got that slot. So a linearizable read that starts after the request finds Y on the list of any group.
+   Groups that were removed, or recovered by force, do not answer. Before the first ballot the layout is the list.
+2. If the map omits Y, then Y cannot answer that it has no slot, and the other groups cannot own all slots, since a slot never has two owners. The map is withheld.
+
+The timeout only ends the wait with an error. With one group down, a map is confirmed: a silent owner is in the map, and a silent empty group is accounted for by the others' slots.
+The exception is a silent owner that no running replica has a claim for, as after a cold start when all its sources were removed. Stock clients then get no map until it has a leader.
+
+**Cost.** A round trip to the leader and one read round for each map of a stock client; concurrent requests share them. A stock client cannot connect while its seeds reach no leader.
+The Java client and the gateway route by slot, name themselves with `CLIENT SETINFO`, and skip the confirmation.
+
+**What remains** is a map that was right when it was supplied, and that the [library keeps](keyless-commands-omit-a-group.md).
+
+**Tests.** `SlotMapConfirmerTest`.

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 /** Loads {@code CLUSTER SLOTS} from a few random seeds and known members at a time. */
 final class TopologyLoader {
   private static final byte[][] SLOTS_REQUEST = Arguments.encodeAll("CLUSTER", "SLOTS");
+
+  /** Exempts this client, which routes only by slot, from the wait for a confirmed map. */
+  private static final byte[][] LIBRARY_REQUEST =
+      Arguments.encodeAll("CLIENT", "SETINFO", "LIB-NAME", "rejoindb");
+
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A reply grows with the cluster, so this bounds the bytes per second of repeated loads. */
@@ -83,6 +88,7 @@ final class TopologyLoader {
             : List.of(),
         ips -> drawSample(ips, ips.size()));
     connection.send(Request.createInternal(ClusterIdentity.WATERMARK_REQUEST, this::checkCluster));
+    connection.send(Request.createInternal(LIBRARY_REQUEST, reply -> {}));
     connection.send(
         Request.createInternal(
             SLOTS_REQUEST,

@@ -31,6 +31,7 @@ public final class Gossip implements OutsideWatermarks {
   private final PeerConnector connector;
   private final EventLoop coreLoop;
   private final GossipTraffic traffic = new GossipTraffic();
+  private final Consumer<Consumer<SlotOwnership>> ownershipReader;
   private final GossipAgent agent;
 
   /**
@@ -38,12 +39,15 @@ public final class Gossip implements OutsideWatermarks {
    *
    * @param statusSupplier called on the core thread; returns null unless a core runs on this
    *     member's own volume
+   * @param ownershipReader does {@link GossipHost#readOwnership}, but calls back on any thread
    */
   public Gossip(
       Topology topology,
       PeerConnector connector,
       EventLoop coreLoop,
-      Supplier<@Nullable ReplicaStatus> statusSupplier) {
+      Supplier<@Nullable ReplicaStatus> statusSupplier,
+      Consumer<Consumer<SlotOwnership>> ownershipReader) {
+    this.ownershipReader = ownershipReader;
     this.topology = topology;
     this.dimensions = topology.getLayout().getDimensions();
     this.connector = connector;
@@ -127,6 +131,13 @@ public final class Gossip implements OutsideWatermarks {
     agent.onOwnershipChanged(ownership);
   }
 
+  /** See {@link GossipAgent#confirmSlotMap}. Any thread may call it. */
+  public CompletableFuture<Boolean> confirmSlotMap() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    coreLoop.execute(() -> agent.confirmSlotMap(result::complete));
+    return result;
+  }
+
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
     agent.fetchWatermarks(timeout, onFetched);
@@ -161,10 +172,10 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   private final class Host implements GossipHost {
-
     @Override
-    public long getNanos() {
-      return System.nanoTime();
+    public void readOwnership(Consumer<SlotOwnership> onConfirmed) {
+      ownershipReader.accept(
+          ownership -> schedule(Duration.ZERO, () -> onConfirmed.accept(ownership)));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
@@ -11,6 +13,8 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
+import io.rejoindb.topology.GossipMessage.OwnershipAnswer;
+import io.rejoindb.topology.GossipMessage.OwnershipRequest;
 import io.rejoindb.topology.GossipMessage.Views;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
@@ -37,7 +41,7 @@ public final class GossipAgent implements OutsideWatermarks {
 
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int TICKS_PER_SAVE = 5;
-  static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
+  private static final int TICKS_PER_HEARTBEAT = READ_TIMEOUT_SECONDS / 3;
 
   private final Topology topology;
   private final GossipHost host;
@@ -52,6 +56,7 @@ public final class GossipAgent implements OutsideWatermarks {
   private final WatermarkTable ownWatermarks = new WatermarkTable();
 
   private final FallbackLinks fallbackLinks;
+  private final SlotMapConfirmer confirmer;
 
   private List<OutboundLink> outboundLinks = List.of();
   private List<Neighbors.Position> neighbors = List.of();
@@ -73,13 +78,11 @@ public final class GossipAgent implements OutsideWatermarks {
 
     this.memberNameStore = new MemberNameStore(topology);
     this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
+    this.confirmer = new SlotMapConfirmer(topology, host, flood::mergeView, this::answerOwnership);
   }
 
   /** Dials the neighbors. */
   public void start() {
-
-    topology.getGossipContact().recordStart(host::getNanos);
-
     updateNeighbors();
     host.schedule(TICK_INTERVAL, this::runTick);
   }
@@ -139,11 +142,23 @@ public final class GossipAgent implements OutsideWatermarks {
     return ownWatermarks.listWatermarks(topology.getOwnGroup());
   }
 
+  /**
+   * Tells {@code onFinished}, within a second, whether {@link Topology#getSlotMap} then names every
+   * group that has owned a slot since before this call.
+   */
+  public void confirmSlotMap(Consumer<Boolean> onFinished) {
+    if (isClosed) {
+      onFinished.accept(false);
+    } else {
+      confirmer.confirmSlotMap(onFinished);
+    }
+  }
+
   /** Reports the last commit position, and closes all links. */
   public void close() {
     publishStatus();
     isClosed = true;
-    topology.getGossipContact().recordStop();
+    confirmer.close();
     outboundLinks.forEach(OutboundLink::close);
     fallbackLinks.closeLinks();
     flood.closeLinks();
@@ -167,11 +182,11 @@ public final class GossipAgent implements OutsideWatermarks {
       link.close();
       return;
     }
-    topology.getGossipContact().recordMessage();
     switch (message) {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
-      case Claims _ -> {}
+      case Claims _, OwnershipAnswer _ -> {}
+      case OwnershipRequest request -> answerOwnership(request, link::send);
       case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);
       // A removed group refills no lost watermark, so an answer could let its old volumes serve.
@@ -205,6 +220,27 @@ public final class GossipAgent implements OutsideWatermarks {
         });
   }
 
+  /** A removed group misses later ballots, and a forced recovery may have lost earlier ones. */
+  private void answerOwnership(OwnershipRequest request, Consumer<OwnershipAnswer> sender) {
+    host.readOwnership(ownership -> {
+      GroupList listed = ownership.ballotState().groups();
+      GroupList groups =
+          listed.equals(GroupList.EMPTY) ? GroupList.ofLayout(topology.getLayout()) : listed;
+      if (groups.contains(topology.getOwnGroup()) && !ownership.needsConfirmation()) {
+        sender.accept(
+            new OwnershipAnswer(
+                request.sequence(),
+                topology.getOwnGroup(),
+                groups,
+                ownership.assignments().stream()
+                    .filter(SlotAssignment::isOwned)
+                    .map(SlotAssignment::slots)
+                    .toList(),
+                Stream.ofNullable(topology.findView(topology.getOwnGroup())).toList()));
+      }
+    });
+  }
+
   private void runTick() {
     if (isClosed) {
       return;
@@ -221,7 +257,6 @@ public final class GossipAgent implements OutsideWatermarks {
 
     memberNameStore.saveChanges();
 
-    topology.getGossipContact().recordTick(host.getNanos());
     tickCount++;
     if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();

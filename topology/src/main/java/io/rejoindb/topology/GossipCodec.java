@@ -1,5 +1,6 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotRange;
@@ -12,6 +13,8 @@ import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
+import io.rejoindb.topology.GossipMessage.OwnershipAnswer;
+import io.rejoindb.topology.GossipMessage.OwnershipRequest;
 import io.rejoindb.topology.GossipMessage.Views;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
@@ -34,6 +37,8 @@ public final class GossipCodec {
   private static final int STORED_CLAIMS = 4;
   private static final int WATERMARK_SYNC = 5;
   private static final int WATERMARKS_WITH_LINEAGE = 6;
+  private static final int OWNERSHIP_REQUEST = 7;
+  private static final int OWNERSHIP_ANSWER = 8;
 
   private GossipCodec() {}
 
@@ -120,6 +125,14 @@ public final class GossipCodec {
         out.writeByte(WATERMARK_SYNC);
         writeWatermark(out, entry);
       }
+      case OwnershipRequest(var sequence) -> {
+        out.writeByte(OWNERSHIP_REQUEST);
+        out.writeLong(sequence);
+      }
+      case OwnershipAnswer answer -> {
+        out.writeByte(OWNERSHIP_ANSWER);
+        writeOwnershipAnswer(out, answer);
+      }
       case WatermarkRequest(var group) -> {
         out.writeByte(WATERMARK_REQUEST);
         ValueCodec.writeGroupId(out, group);
@@ -142,8 +155,37 @@ public final class GossipCodec {
       case WATERMARKS_WITH_LINEAGE -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_SYNC -> new WatermarkSync(readWatermark(in));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
+      case OWNERSHIP_REQUEST -> new OwnershipRequest(in.readLong());
+      case OWNERSHIP_ANSWER -> readOwnershipAnswer(in);
       default -> throw new MalformedDataException("unknown gossip message type " + type);
     };
+  }
+
+  private static void writeOwnershipAnswer(Encoder out, OwnershipAnswer answer) {
+    out.writeLong(answer.sequence());
+    ValueCodec.writeGroupId(out, answer.group());
+    out.writeInt(answer.groups().idLimit());
+    out.writeList(answer.groups().removedGroups(), ValueCodec::writeGroupId);
+    out.writeList(answer.ownedRanges(), GossipCodec::writeRange);
+    out.writeList(answer.views(), (_, view) -> writeView(out, view, true));
+  }
+
+  private static OwnershipAnswer readOwnershipAnswer(Decoder in) {
+    return new OwnershipAnswer(
+        in.readLong(),
+        ValueCodec.readGroupId(in),
+        new GroupList(in.readInt(), in.readList(ValueCodec::readGroupId)),
+        in.readList(GossipCodec::readRange),
+        in.readList(_ -> readView(in, true)));
+  }
+
+  private static void writeRange(Encoder out, SlotRange range) {
+    out.writeInt(range.first());
+    out.writeInt(range.last());
+  }
+
+  private static SlotRange readRange(Decoder in) {
+    return new SlotRange(in.readInt(), in.readInt());
   }
 
   private static void writeView(Encoder out, GroupView view, boolean hasClaims) {
@@ -170,17 +212,14 @@ public final class GossipCodec {
   }
 
   private static void writeClaim(Encoder out, SlotClaim claim) {
-    out.writeInt(claim.slots().first());
-    out.writeInt(claim.slots().last());
+    writeRange(out, claim.slots());
     ValueCodec.writeGroupId(out, claim.owner());
     out.writeLong(claim.epoch().toLong());
   }
 
   private static SlotClaim readClaim(Decoder in) {
     return new SlotClaim(
-        new SlotRange(in.readInt(), in.readInt()),
-        ValueCodec.readGroupId(in),
-        SlotEpoch.fromLong(in.readLong()));
+        readRange(in), ValueCodec.readGroupId(in), SlotEpoch.fromLong(in.readLong()));
   }
 
   private static void writeMember(Encoder out, MemberAddress member) {

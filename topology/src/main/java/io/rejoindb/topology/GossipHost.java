@@ -1,5 +1,6 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
@@ -17,8 +18,9 @@ public interface GossipHost {
    */
   void connect(MemberName name, Address address, Consumer<@Nullable GossipLink> onFinished);
 
-  /** Returns a monotonic time, which may be constant if the host never pauses. Thread-safe. */
-  default long getNanos() {
-    return 0;
-  }
+  /**
+   * Runs {@code onConfirmed} with the committed ownership, once a quorum has confirmed that this
+   * replica still leads. It never runs on any other replica.
+   */
+  default void readOwnership(Consumer<SlotOwnership> onConfirmed) {}
 }

@@ -1,5 +1,7 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.List;
 
@@ -33,4 +35,22 @@ public sealed interface GossipMessage {
    * WatermarkRequest}. From peer protocol 4 on.
    */
   record WatermarkSync(GroupWatermark entry) implements GossipMessage {}
+
+  /** Asks for an {@link OwnershipAnswer}, which only a leader gives. From peer protocol 4 on. */
+  record OwnershipRequest(long sequence) implements GossipMessage {}
+
+  /**
+   * The result of a linearizable read in {@code group}.
+   *
+   * @param sequence that of the request
+   * @param groups includes every group that can own slots
+   * @param views the leader's own view, if it has published one
+   */
+  record OwnershipAnswer(
+      long sequence,
+      GroupId group,
+      GroupList groups,
+      List<SlotRange> ownedRanges,
+      List<GroupView> views)
+      implements GossipMessage {}
 }

@@ -37,7 +37,6 @@ public final class Topology {
   private final GroupId ownGroup;
   private final MemberDirectory configuredAddresses;
 
-  private final GossipContact gossipContact = new GossipContact();
   private final Map<MemberName, Address> inboundAddresses = new ConcurrentHashMap<>();
   private final AtomicLong revision = new AtomicLong();
   private final List<Runnable> ownLeaderListeners = new CopyOnWriteArrayList<>();
@@ -124,22 +123,6 @@ public final class Topology {
   private synchronized void invalidateSlotMap() {
     slotMap = null;
     revision.incrementAndGet();
-  }
-
-  /**
-   * Returns whether {@link #getSlotMap} may lack moves of any age: the first views after a start or
-   * a pause are still due, or this replica is in contact with neither a gossip peer nor a leader.
-   */
-  public boolean isSlotMapUnconfirmed() {
-    boolean isIsolated = gossipContact.isSilent() && coreLeader == null;
-    boolean awaitsViews =
-        gossipContact.isBeforeFirstTick()
-            && layout.getGroups().stream().anyMatch(group -> findView(group) == null);
-    return (isIsolated || awaitsViews || gossipContact.isResuming()) && listGroups().size() > 1;
-  }
-
-  GossipContact getGossipContact() {
-    return gossipContact;
   }
 
   public List<SlotClaim> getOwnClaims() {
@@ -246,7 +229,7 @@ public final class Topology {
    */
   public List<MemberAddress> getMembers(GroupId group) {
     GroupView view = findView(group);
-    MemberAddress leader = findLastLeader(group, view);
+    MemberAddress leader = findLastLeader(group);
     List<MemberAddress> members = new ArrayList<>();
     if (leader != null) {
       members.add(leader);
@@ -411,11 +394,12 @@ public final class Topology {
         : null;
   }
 
-  private @Nullable MemberAddress findLastLeader(GroupId group, @Nullable GroupView view) {
+  @Nullable MemberAddress findLastLeader(GroupId group) {
     LeaderHint hint = group.equals(ownGroup) ? lastOwnLeader : null;
     if (hint != null) {
       return new MemberAddress(hint.name(), hint.address());
     }
+    GroupView view = findView(group);
     return view != null ? view.leader() : null;
   }
 

@@ -117,7 +117,7 @@ final class GossipCluster implements AutoCloseable {
       topology =
           new Topology(
               configuredLayout, name, getAddress(name), other -> Optional.of(getAddress(other)));
-      gossip = new Gossip(topology, this, loop, () -> status);
+      gossip = new Gossip(topology, this, loop, () -> status, _ -> {});
       channels.add(
           new ServerBootstrap()
               .group(loop)

@@ -2,6 +2,7 @@ package io.rejoindb.topology;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
@@ -68,8 +69,8 @@ final class ManualNetwork {
     /** Messages between replicas with different values are dropped. */
     int partitionId;
 
-    /** The time that has passed on this replica's clock while it ran no task. */
-    Duration pauseDuration = Duration.ZERO;
+    /** Null unless this replica leads, and a quorum confirms its reads. */
+    SlotOwnership ownership;
 
     private Replica(MemberAddress self, MemberDirectory directory) {
       topology = new Topology(layout, self.name(), self.address(), directory);
@@ -77,8 +78,11 @@ final class ManualNetwork {
     }
 
     @Override
-    public long getNanos() {
-      return time.plus(pauseDuration).toNanos();
+    public void readOwnership(Consumer<SlotOwnership> onConfirmed) {
+      if (ownership != null) {
+        SlotOwnership committed = ownership;
+        scheduleTask(Duration.ZERO, () -> onConfirmed.accept(committed));
+      }
     }
 
     @Override

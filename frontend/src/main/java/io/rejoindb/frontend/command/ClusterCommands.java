@@ -1,6 +1,8 @@
 package io.rejoindb.frontend.command;
 
+import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.frontend.library.ClientProfile;
 import io.rejoindb.frontend.state.ClientState;
@@ -10,18 +12,24 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The commands of the Cluster protocol. */
 final class ClusterCommands {
+  private static final Reply NO_LAYOUT =
+      Reply.error("NOTAPPLIED this replica has no data and knows no leader; ask another");
+  private static final Reply UNCONFIRMED_MAP =
+      Reply.error("NOTAPPLIED no leader has confirmed this replica's slot map; ask another");
+
   private ClusterCommands() {}
 
   static List<LocalCommand<ClientState>> createCommands() {
     return List.of(
         createTopologyCommand("cluster|slots", ClusterCommands::describeSlots),
         createTopologyCommand(
-            "cluster|shards", client -> client.getContext().topologyReplies().getShards()),
+            "cluster|shards", client -> client.getContext().topologyReplies()::getShards),
         createTopologyCommand(
-            "cluster|nodes", client -> client.getContext().topologyReplies().getNodes()),
+            "cluster|nodes", client -> client.getContext().topologyReplies()::getNodes),
         LocalCommand.create(
             "cluster|info", 2, (client, _) -> describeCluster(client.getContext().topology())),
         // Followers redirect reads in either mode, so that every read is linearizable.
@@ -46,15 +54,15 @@ final class ClusterCommands {
    * loses their order. So it gets no follower to read from. Version 5.0, the first that sends its
    * name, would ignore the repeated ranges, and keep no follower as a seed.
    */
-  private static Reply describeSlots(ClientState client) {
+  private static Supplier<Reply> describeSlots(ClientState client) {
     TopologyReplies replies = client.getContext().topologyReplies();
     // node-redis follows no ASK in a pipeline, and loads its slot map without READONLY.
     if (client.getProfile() == ClientProfile.NODE_REDIS) {
-      return replies.getLeaderLastSlots();
+      return replies::getLeaderLastSlots;
     }
     boolean splitsPipelines =
         client.getReadRedirects().isReadOnly() && client.getProfile() == ClientProfile.REDIS_PY;
-    return splitsPipelines ? replies.getLeaderSlots() : replies.getSlots();
+    return splitsPipelines ? replies::getLeaderSlots : replies::getSlots;
   }
 
   private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
@@ -69,25 +77,39 @@ final class ClusterCommands {
 
   /** A client that got too few groups would omit the others from SCAN and FLUSHALL. */
   private static LocalCommand<ClientState> createTopologyCommand(
-      String name, Function<ClientState, Reply> replyGetter) {
-    return LocalCommand.create(
+      String name, Function<ClientState, Supplier<Reply>> replySelector) {
+    return new LocalCommand<>(
         name,
         2,
-        (client, _) -> {
-          if (!isLayoutValidated(client.getContext())) {
-            return Reply.error(
-                "NOTAPPLIED this replica has no data and knows no leader; ask another");
+        LocalCommand.Kind.ORDINARY,
+        new LocalCommand.Handler<>() {
+          @Override
+          public Exchange execute(ClientState client, LocalArguments arguments) {
+            if (client.getProfile() == ClientProfile.REJOINDB) {
+              return Exchange.ofReply(executeInTransaction(client, arguments));
+            }
+            FrontendContext context = client.getContext();
+            Supplier<Reply> slotMap = replySelector.apply(client);
+            return Exchange.ofFutureReply(
+                context
+                    .replica()
+                    .confirmSlotMap()
+                    .thenApply(isConfirmed ->
+                        isConfirmed ? getValidatedMap(context, slotMap) : UNCONFIRMED_MAP));
           }
-          return client.getContext().topology().isSlotMapUnconfirmed()
-              ? Reply.error(
-                  "NOTAPPLIED this replica has no current slot map from its peers; ask another")
-              : replyGetter.apply(client);
+
+          @Override
+          public Reply executeInTransaction(ClientState client, LocalArguments arguments) {
+            return getValidatedMap(client.getContext(), replySelector.apply(client));
+          }
         });
   }
 
   /** A process on a refused volume learns of its leader only through gossip. */
-  private static boolean isLayoutValidated(FrontendContext context) {
-    return context.replica().isLayoutValidated() || context.topology().hasOwnGroupView();
+  private static Reply getValidatedMap(FrontendContext context, Supplier<Reply> slotMap) {
+    return context.replica().isLayoutValidated() || context.topology().hasOwnGroupView()
+        ? slotMap.get()
+        : NO_LAYOUT;
   }
 
   /** The state is always ok: ioredis would give up the whole cluster for one group's election. */

@@ -18,7 +18,9 @@ public enum ClientProfile {
   NODE_REDIS,
   REDIS_PY,
   /** The first version that sends its name. It ignores repeated ranges in {@code CLUSTER SLOTS}. */
-  REDIS_PY_5_0;
+  REDIS_PY_5_0,
+  /** The Java client and the gateway, which route every command by slot. */
+  REJOINDB;
 
   private static final Pattern IOREDIS_VERSION =
       Pattern.compile("(6\\.([2-9]|\\d{2,})|[7-9]|\\d{2,})\\..*");
@@ -34,6 +36,9 @@ public enum ClientProfile {
     if (libraryName.startsWith("node-redis")) {
       return NODE_REDIS;
     }
+    if (libraryName.equals("rejoindb")) {
+      return REJOINDB;
+    }
     if (libraryName.startsWith("Lettuce")) {
       return LETTUCE;
     }
@@ -44,7 +49,7 @@ public enum ClientProfile {
     return switch (this) {
       case REDIS_PY, REDIS_PY_5_0 -> RefusalEnd.NEXT_CALL;
       case IOREDIS -> RefusalEnd.PIPELINE_END;
-      case GENERIC, JEDIS, LETTUCE, NODE_REDIS -> RefusalEnd.NEW_CONNECTION;
+      case GENERIC, JEDIS, LETTUCE, NODE_REDIS, REJOINDB -> RefusalEnd.NEW_CONNECTION;
     };
   }
 }

@@ -36,6 +36,11 @@ public interface LocalReplica {
     return true;
   }
 
+  /** Returns whether leaders confirm that the slot map omits no owner. It never fails. */
+  default CompletableFuture<Boolean> confirmSlotMap() {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** Returns the group's wall-clock time, as far as this process knows it. */
   default Instant getTime() {
     return Instant.now();

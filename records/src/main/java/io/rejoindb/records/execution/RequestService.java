@@ -3,7 +3,10 @@ package io.rejoindb.records.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.session.ApplySignal;
@@ -22,6 +25,7 @@ import io.rejoindb.store.StoreLease;
 import io.rejoindb.store.state.GroupState;
 import io.rejoindb.store.state.RowStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +157,28 @@ public final class RequestService {
     return current == null
         ? List.of()
         : CommittedState.listServedRanges(current.context.committed().findOwnership());
+  }
+
+  /**
+   * Passes the committed ownership to {@code onConfirmed}, on the core's thread, once a quorum has
+   * confirmed the session. Nothing is passed unless this replica serves.
+   */
+  public void readOwnership(Consumer<SlotOwnership> onConfirmed) {
+    ActiveSession current = activeSession;
+    if (current == null) {
+      return;
+    }
+    port.confirmRead(
+        current.context.session(),
+        new ReadCallback() {
+          @Override
+          public void onConfirmed(LogIndex readIndex) {
+            Optional.ofNullable(current.context.committed().findOwnership()).ifPresent(onConfirmed);
+          }
+
+          @Override
+          public void onRejected() {}
+        });
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */

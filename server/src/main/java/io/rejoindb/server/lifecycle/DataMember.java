@@ -113,7 +113,13 @@ final class DataMember implements Member {
             node.getConfig().getLayout(), node.getName(), node.getAddress(), node.getAddressBook());
 
     spreadCache = new LeaderSpreadCache(topology);
-    gossip = new Gossip(topology, node.getConnector(), node.getEventLoop(), this::findStatus);
+    gossip =
+        new Gossip(
+            topology,
+            node.getConnector(),
+            node.getEventLoop(),
+            this::findStatus,
+            records.getRequestService()::readOwnership);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))
@@ -124,7 +130,7 @@ final class DataMember implements Member {
             new Authenticator(
                 node.getSecrets()::getPasswordHashes, node.isAuthenticationRequired()),
             topology,
-            new NodeReplica(node, topology.getOwnGroup()),
+            new NodeReplica(node, topology.getOwnGroup(), gossip),
             records.getRequestService(),
             node.getEventLoop(),
             node.getSecurity()::secureInbound,

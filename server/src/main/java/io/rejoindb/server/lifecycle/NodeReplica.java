@@ -15,6 +15,7 @@ import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.store.state.GroupState;
+import io.rejoindb.topology.Gossip;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LocalReplica} of a running process. */
-record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
+record NodeReplica(NodeHandle node, GroupId group, Gossip gossip) implements LocalReplica {
   @Override
   public @Nullable ServingSession findSession() {
     return node.getView(group).session();
@@ -44,6 +45,11 @@ record NodeReplica(NodeHandle node, GroupId group) implements LocalReplica {
   public boolean isLayoutValidated() {
     CoreView view = node.getView(group);
     return view.membership() != null || view.leader() != null;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmSlotMap() {
+    return gossip.confirmSlotMap();
   }
 
   @Override
