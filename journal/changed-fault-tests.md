@@ -393,3 +393,12 @@ These answer the weaknesses that the second readings found. Seeds 0 to 23,999 pa
 
 `SlotMapConfirmerTest` replaces `GossipContactTest`, whose subject, three timeouts, is gone. Its four expected failures and its tests of isolation and pauses now pass in stronger forms.
 Two tests demanded a map that may be wrong: from an idle cluster without any leader, and from an isolated member of a single group, which may have missed an `add-groups`. Both are refused now. This has had no second reading.
+
+## Aborted connections
+
+These await a second reader. [client-profiles](client-profiles.md#second-decision-an-abort-instead-of-a-guess) gives the reasons.
+
+| Test | What changed |
+| --- | --- |
+| `PipelineOrderTest`: redis-py and ioredis | The two expected failures pass, with a malformed reply and no stored key as the result. The tests in which a write succeeded after a pause or after three stopped calls asserted the hole, and now expect the abort. |
+| `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn`: ioredis | Weaker on availability: a caller may see one abort for each slot move. The counters must stay exact, so an aborted write must be unapplied. |

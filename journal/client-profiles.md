@@ -24,7 +24,7 @@ The failed calls leave out one `RuntimeError` of the asyncio transactions at the
 The second row rested on two wrong guesses. ioredis 6.2 was thought to resend a pipeline as a whole, but it resends each command by itself.
 `LOADING` makes redis-py discard one connection and leave the others alone, but only for single commands: an asyncio pipeline then closes all of them.
 
-## Decision
+## First decision
 
 `ClientProfile` names the library once, and gives `PipelineOrder` one of three rules.
 
@@ -37,7 +37,7 @@ So three small blocked calls in a row also end the stop, and three large ones cl
 
 **Others: a new connection**, as before.
 
-## What remains, and why
+## What remained, and why
 
 A redis-py pipeline that stalls for 100 ms behind each of four small pieces gets a hole. No rule avoids that and lets every such client go on.
 Take a client that never sends a proof on this connection. Its calls have the same bytes and times as one pipeline that stalls after each piece.
@@ -50,3 +50,31 @@ An asyncio pool with over a dozen blocked connections and a single caller can us
 - **One `ASK` rule for both libraries, without counting resends.** ioredis resends a redirected pipeline command by command, so an `ASKING` can fall within it.
 - **`TRYAGAIN` to shift the asyncio client to another connection.** With one caller, the last blocked connection of a pool never gets an `ASKING`.
 - **Closing a connection while it is idle.** The asyncio client notices that only at its next call, with the same race.
+
+## Second decision: an abort instead of a guess
+
+Both rules above let a write pass after a silence: ioredis after one stall, redis-py after four. redis-py's hole was in fact earlier, since it resends the second stopped piece after `ASK`, behind the refused write.
+The argument under "What remained" omits a fourth action: to make the library fail the call. `ProtocolAbort` does that with a malformed reply, and no rule forgets an error by time or count any more.
+
+A mock server gave each reply to the second or third command of a cluster pipeline, with RESP2 and RESP3:
+
+| Reply | redis-py 7.4 and 8.1, blocking and asyncio | 8.1 with hiredis 3.4, asyncio | 8.1 with hiredis, blocking |
+| --- | --- | --- | --- |
+| An invalid type byte | Fails | Fails | **Resends every command** |
+| **A map whose key is an array, then an invalid byte** | Fails | Fails | Fails |
+
+The blocking pipeline reads on after any `RedisError`, and then takes the closed connection for a reason to resend. The unhashable key raises `TypeError` instead. That type is the price.
+The server leaves the connection open, because a reset would reach a client that is still sending as a connection error.
+
+To fail fewer calls, the abort starts at the first pause. ioredis reconnects at once. redis-py gets a well-formed, unsolicited error: its blocking pool discards a connection with unread input, and for any other client it is the true reply to the next write.
+
+**Cost.** An ioredis connection that never pauses fails its calls in flight when a redirected slot returns. In a rebalance that also happens at the target, to which the library sends a whole range after one `MOVED`.
+
+Rejected by the libraries' source, without a run:
+
+- **A malformed reply to an idle redis-py connection.** With hiredis, the pool's check for unread input can parse it, and return the broken connection to the pool.
+- **A close for ioredis.** It aborts the rest of a partly answered pipeline by itself, but the commands that it resends after `MOVED` are single ones, and go to random primaries.
+- **`ASK` ahead of each `MOVED`,** with `ASKING` as the boundary of the pipeline. It fails no call, but brings back the [unhandled rejection](bugs/ioredis-ask-chain-ends-process.md), and the resent commands have no boundary at the next replica.
+- **Relaying instead of redirecting.** A library learns the owner only from `MOVED`, and a refusal for overload has no other process to go to.
+
+ioredis resends the commands of a redirected pipeline singly, so they can still reach a replica on two connections. That is among the [limits](../docs/guarantees.md#limits).

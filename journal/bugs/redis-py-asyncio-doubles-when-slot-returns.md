@@ -26,3 +26,5 @@ answered input of at most 1 KiB, or a single request. The next input then proves
 
 **Replaced.** `CallEndDetector` is gone: the library now [proves the start of a call](../client-profiles.md), and that test passes. A hole needs four stalls of 100 ms in a row, each behind a single request or at most 1 KiB.
 `PipelineOrderTest.pipelineOfRedisPyGetsNoHoleAfterFourStalls`, expected to fail, shows that. `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn` runs the asyncio client.
+
+**Outcome.** That test passes too: the server [aborts the connection](../client-profiles.md#second-decision-an-abort-instead-of-a-guess) instead of counting stalls.

@@ -87,6 +87,11 @@ public final class RespSocket implements AutoCloseable {
     return reply;
   }
 
+  /** Waits for the end of the input, and returns what has not been read from the socket before. */
+  public String receiveRemainingText() throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+
   @Override
   public void close() throws IOException {
     socket.close();

@@ -274,7 +274,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public @Nullable ForwardingStream findForwardingStream() {
-    return forwarding.findStream();
+    return pipelineOrder.isAborted() ? null : forwarding.findStream();
   }
 
   private void startRequest(RecordExchange exchange) {

@@ -11,6 +11,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.connection.RespSocket;
 import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.port.ProposalCallback;
+import io.rejoindb.resp.RespProtocolException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.SocketException;
@@ -258,14 +259,27 @@ class PipelineOrderTest extends FrontendTestBase {
     assertThat(client.callAll("GET a", "INCR a", "INCR b")).containsExactly("nil", "1", "1");
   }
 
-  @Test
-  void redisPyKeepsItsConnectionAfterARefusal() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"INCR b", "ASKING", "MULTI"})
+  void redisPyGetsAnUnsolicitedErrorAfterARefusal(String nextCommand) throws IOException {
     refuseRedisPyAndBecomeLeader("INCR b");
 
-    assertThat(listCodes(List.of(client.call("INCR b"), client.call("INCR b"))))
-        .containsExactly("-NOTAPPLIED", "-ASK");
+    assertThat(client.receive()).startsWith("-NOTAPPLIED");
+    client.send(nextCommand, "INCR b", "EXEC");
 
-    assertThat(client.callAll("ASKING", "INCR b")).containsExactly("OK", "1");
+    assertAbortedWithoutWrites();
+  }
+
+  @Test
+  void refusalWithinATransactionOfRedisPyAbortsOnlyALaterWrite() throws IOException {
+    startLeader();
+    client.callAll(REDIS_PY_HANDSHAKE, "WATCH b");
+    assertThat(client.call(OVERSIZED_SET)).startsWith("-ERR");
+
+    assertThat(client.call("GET b")).isEqualTo("nil");
+    client.send("SET b 1");
+
+    assertAbortedWithoutWrites();
   }
 
   @Test
@@ -278,39 +292,32 @@ class PipelineOrderTest extends FrontendTestBase {
   }
 
   @Test
-  void redisPyThatSendsNoAskingKeepsItsConnection() throws IOException {
-    refuseRedisPyAndBecomeLeader("INCR b");
-    List<String> replies = new ArrayList<>();
-
-    for (int count = 0; count < 4; count++) {
-      replies.add(client.call("INCR b"));
-    }
-
-    assertThat(listCodes(replies)).containsExactly("-NOTAPPLIED", "-ASK", "-ASK", "1");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A pipeline that stalls behind each request has the same bytes as repeated calls",
-      withExceptions = AssertionError.class)
-  void pipelineOfRedisPyGetsNoHoleAfterFourStalls() throws IOException {
+  void pipelineOfRedisPyGetsNoHoleAfterFourStalls() throws Exception {
     refuseRedisPyAndBecomeLeader("SET b 0");
 
     for (int count = 1; count <= 4; count++) {
-      assertThat(client.call("SET b " + count)).startsWith("-");
+      client.send("SET b " + count);
+      Thread.sleep(200);
     }
+
+    assertThat(client.receive()).startsWith("-NOTAPPLIED");
+    assertAbortedWithoutWrites();
   }
 
-  @Test
-  void longPipelineOfRedisPyGetsNoHoleAfterPauses() throws IOException {
-    String[] piece = Collections.nCopies(2, "SET b " + "x".repeat(3_000)).toArray(String[]::new);
-    refuseRedisPyAndBecomeLeader(piece);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_000})
+  void redirectedPipelineOfRedisPyGetsNoHoleAfterAnyNumberOfStalls(int valueLength)
+      throws IOException {
+    String write = "SET a " + "x".repeat(valueLength);
+    redirectRedisPyWrite();
+    acquireAllSlots();
 
-    assertThat(listCodes(client.callAll(piece))).containsOnly("-NOTAPPLIED");
-    assertThat(listCodes(client.callAll(piece))).containsOnly("-ASK");
-    assertThat(listCodes(client.callAll(piece))).containsOnly("-ASK");
+    for (int count = 0; count < 8; count++) {
+      assertThat(listCodes(client.callAll(write, write))).containsOnly("-ASK");
+    }
+    client.send(write, write);
 
-    assertThat(reconnectAfterClose().call("DBSIZE")).isEqualTo("0");
+    assertAbortedWithoutWrites();
   }
 
   @ParameterizedTest
@@ -328,34 +335,29 @@ class PipelineOrderTest extends FrontendTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"6.2.0", "6.10.1", "7.0.0", "10.1.0"})
-  void ioredisKeepsItsConnectionAfterARefusal(String version) throws IOException {
+  void pipelineOfIoredisGetsNoHoleAfterAPause(String version) throws IOException {
     refuseWritesAndBecomeLeader(createIoredisHandshake(version), "INCR b");
 
-    assertThat(client.call("INCR b")).isEqualTo("1");
+    client.send("INCR b");
+
+    assertAbortedWithoutWrites();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a pause within a pipeline of ioredis is taken for its end",
-      withExceptions = AssertionError.class)
-  void pipelineOfIoredisGetsNoHoleAfterAPause() throws IOException {
-    refuseWritesAndBecomeLeader(createIoredisHandshake("6.2.0"), "INCR b");
+  void idleConnectionOfIoredisIsAbortedAfterARedirection() throws IOException {
+    redirectIoredisWrite("");
 
-    assertThat(client.call("INCR b")).startsWith("-");
+    assertAbortedWithoutWrites();
   }
 
   @Test
-  void ioredisGetsTheRestOfItsPipelineRedirectedAndKeepsItsConnection() throws IOException {
-    startLeader();
-    client.callAll(createIoredisHandshake("6.2.0").toArray(String[]::new));
-    client.sendRaw("SET a 1\r\nSET a");
-    assertThat(client.receive()).startsWith("-MOVED");
+  void restOfAPipelineOfIoredisFailsWhenItsSlotArrives() throws IOException {
+    redirectIoredisWrite("SET a");
     acquireAllSlots();
 
-    client.sendRaw(" 2\r\nGET a\r\n");
+    client.sendRaw(" 2\r\nGET a\r\nSET b 1\r\n");
 
-    assertThat(listCodes(client.receive(2))).containsOnly("-MOVED");
-    assertThat(client.callAll("GET a", "SET a 1")).containsExactly("nil", "OK");
+    assertAbortedWithoutWrites();
   }
 
   @Test
@@ -372,6 +374,7 @@ class PipelineOrderTest extends FrontendTestBase {
     refuseRedisPyAndBecomeLeader("SET b " + "x".repeat(20_000));
 
     assertThat(client.call("SET {b}done 1")).startsWith("-NOTAPPLIED");
+    assertAbortedWithoutWrites();
   }
 
   @Test
@@ -450,6 +453,24 @@ class PipelineOrderTest extends FrontendTestBase {
     startLeader();
     client.call(REDIS_PY_HANDSHAKE);
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
+  }
+
+  private void redirectIoredisWrite(String partialRequest) throws IOException {
+    startLeader();
+    client.callAll(createIoredisHandshake("6.2.0").toArray(String[]::new));
+    client.sendRaw("SET a 1\r\n" + partialRequest);
+    assertThat(client.receive()).startsWith("-MOVED");
+  }
+
+  /** The server must leave the connection open, or a library that is still sending would resend. */
+  private void assertAbortedWithoutWrites() throws IOException {
+    assertThatThrownBy(client::receive).isInstanceOf(RespProtocolException.class);
+    client.send("SET c 1");
+    client.shutdownOutput();
+    assertThat(client.receiveRemainingText()).doesNotContain("-", "+", "$");
+    try (var otherClient = server.connect()) {
+      assertThat(otherClient.call("DBSIZE")).isEqualTo("0");
+    }
   }
 
   private void refuseRedisPyAndBecomeLeader(String... writes) throws IOException {

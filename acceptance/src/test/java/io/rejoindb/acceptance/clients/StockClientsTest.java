@@ -236,6 +236,12 @@ class StockClientsTest {
         .isEqualTo("0");
   }
 
+  @Test
+  void redisPyNeitherContinuesNorRepeatsAPipelineThatStallsBehindARefusal() throws Exception {
+    assertThat(callRedisPy(startStableCluster(), "append_in_stalled_pipeline", () -> null))
+        .isEqualTo("failed, length 2");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void countersStayExactWhileTheirSlotAndLeadershipReturn(boolean isRedisPy) throws Exception {

@@ -25,6 +25,7 @@ public final class OutputQueue {
   private int nextChunkBytes = MIN_CHUNK_BYTES;
   private long encodedBytes;
   private long unflushedBytes;
+  private boolean hasUnflushedChunk;
 
   /**
    * Creates an empty queue.
@@ -85,6 +86,7 @@ public final class OutputQueue {
     closeOpenChunk();
     int capacity = chunk.maxCapacity();
     unflushedBytes += chunk.readableBytes();
+    hasUnflushedChunk = true;
     // Sized by the whole batch: its short last chunk says little about the next batch.
     nextChunkBytes = Math.clamp(2 * unflushedBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     encodedBytes += chunk.readableBytes();
@@ -104,7 +106,8 @@ public final class OutputQueue {
    */
   public void flush() {
     closeOpenChunk();
-    if (unflushedBytes > 0) {
+    if (hasUnflushedChunk) {
+      hasUnflushedChunk = false;
       unflushedBytes = 0;
       channel.flush();
     }

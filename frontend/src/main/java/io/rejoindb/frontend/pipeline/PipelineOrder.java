@@ -30,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code NEW_CONNECTION}: the connection closes, before the blocked reply where a library can
  *       safely resend, and otherwise after an error.
- *   <li>{@code NEXT_CALL}: blocked requests get {@code ASK} to this replica, until a command proves
- *       that a new call has started; see {@link #tryStartCall}.
- *   <li>{@code PIPELINE_END}: the errors are forgotten at the end of their pipeline.
+ *   <li>{@code NEXT_CALL}: behind a redirection, blocked requests get {@code ASK} to this replica,
+ *       until a command proves that a new call has started; see {@link #tryStartCall}. Behind a
+ *       refusal, or if no proof comes, a {@link ProtocolAbort} ends the connection.
+ *   <li>{@code PROTOCOL_ABORT}: a {@link ProtocolAbort} ends the connection, at the first pause or
+ *       blocked request.
  * </ul>
+ *
+ * <p>Pauses thus decide only how many calls fail. They never let a write pass.
  */
 public final class PipelineOrder {
   private enum State {
@@ -66,8 +70,8 @@ public final class PipelineOrder {
     Reply redirectToSelf(int slot);
   }
 
-  /** The blocked calls of one size in a row after which no proof is expected any more. */
-  private static final int MAX_BLOCKED_CALL_COUNT = 3;
+  /** The blocked calls after which no proof is expected. redis-py follows 16 redirections. */
+  private static final int MAX_BLOCKED_CALL_COUNT = 8;
 
   private static final Reply KEYLESS_READ_ERROR =
       Reply.error("NOTAPPLIED an earlier request of this pipeline was redirected");
@@ -77,6 +81,7 @@ public final class PipelineOrder {
   private final Client client;
   private final PauseDetector pauses;
   private final InputBurst burst;
+  private final ProtocolAbort abort;
 
   private State state = State.ACCEPTING;
 
@@ -89,8 +94,10 @@ public final class PipelineOrder {
   /** The sequence number of the exchange whose reply waits for the pause. */
   private long withheldNumber;
 
-  private int blockedSmallCallCount;
-  private int blockedLargeCallCount;
+  private int blockedCallCount;
+
+  /** Whether a write has got an error that libraries report, so that no later one may be resent. */
+  private boolean hasReportedRefusal;
 
   public PipelineOrder(Connection connection, RequestSequence sequence, Client client) {
     this.connection = connection;
@@ -98,6 +105,7 @@ public final class PipelineOrder {
     this.client = client;
     pauses = new PauseDetector(connection, sequence, this::onCheck);
     burst = new InputBurst(connection);
+    abort = new ProtocolAbort(connection);
   }
 
   /** Returns whether a refusal awaits the end of its pipeline. */
@@ -122,17 +130,24 @@ public final class PipelineOrder {
    */
   public boolean tryStartCall() {
     boolean isProof =
-        getRefusalEnd() == RefusalEnd.NEXT_CALL && connection.getReplies().getQueuedCount() == 0;
+        getRefusalEnd() == RefusalEnd.NEXT_CALL
+            && connection.getReplies().getQueuedCount() == 0
+            && !abort.isStarted();
     if (isProof) {
       checkInvariant(!state.isWithholding(), "a withheld reply is queued", state);
       sequence.endRedirection();
-      forgetErrors();
+      sequence.clearEndedRefusals();
+      blockedCallCount = 0;
+      hasReportedRefusal = false;
     }
     return isProof;
   }
 
   /** Returns the error for a write that would pass the refusal of an earlier pipeline, or null. */
   public @Nullable Reply findWriteRefusal(RecordExchange write, int slot) {
+    if (abort.isStarted()) {
+      return ProtocolAbort.ERROR;
+    }
     Reply error = sequence.findUnreadRefusal(slot);
     return error == null ? null : blockRequest(write, slot, error, sequence.refusesAllWrites());
   }
@@ -160,7 +175,15 @@ public final class PipelineOrder {
    * {@code reply}, or null if it must wait.
    */
   public @Nullable Reply finishReply(Exchange head, Reply reply) {
-    if (head.equals(unansweredRequest) || withholdsReply(head)) {
+    Reply replacement = abort.findReplacement(head);
+    if (replacement != null) {
+      return replacement;
+    }
+    hasReportedRefusal |=
+        sequence.isInOpenRefusal(head.getSequenceNumber())
+            && head.mayBeWrite()
+            && !RequestSequence.isRedirection(reply);
+    if (head.equals(unansweredRequest) || (!abort.isStarted() && withholdsReply(head))) {
       return null;
     }
     boolean isSelfRedirection =
@@ -168,6 +191,11 @@ public final class PipelineOrder {
             && getRefusalEnd() == RefusalEnd.NEXT_CALL
             && Redirections.haveSameTarget(reply, client.redirectToSelf(Request.NO_SLOT));
     return isSelfRedirection ? Redirections.convertToAsk((Reply.SimpleError) reply) : reply;
+  }
+
+  /** Returns whether no further write may be executed, here or by another process. */
+  public boolean isAborted() {
+    return abort.isStarted();
   }
 
   /** Must be called after each pass of the connection. */
@@ -189,21 +217,33 @@ public final class PipelineOrder {
    */
   private Reply blockRequest(
       RecordExchange request, int slot, Reply error, boolean areAllSlotsBlocked) {
+    if (getRefusalEnd() == RefusalEnd.PROTOCOL_ABORT
+        || (getRefusalEnd() == RefusalEnd.NEXT_CALL && !isProofExpected(error))) {
+      abort.startAt(request);
+      return ProtocolAbort.ERROR;
+    }
     state = state.isWithholding() ? State.WITHHOLDING_BLOCKED : State.BLOCKED;
     if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
-      // The first call behind a refusal keeps its error. It may be the rest of the refused
-      // pipeline, which the library would resend after ASK.
-      return RequestSequence.isRedirection(error) ? redirectAllSlotsToSelf().apply(slot) : error;
+      return redirectAllSlotsToSelf().apply(slot);
     }
     if (!areAllSlotsBlocked) {
       withheldExchange = withheldExchange == null ? request : withheldExchange;
-    } else if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
-        && unansweredRequest == null
-        && !request.isInTransaction()) {
+    } else if (unansweredRequest == null && !request.isInTransaction()) {
       unansweredRequest = request;
       connection.getSession().quit();
     }
     return error;
+  }
+
+  /**
+   * Returns whether a request that is blocked by {@code error} may get {@code ASK}. Its resend
+   * would pass a reported refusal. The asyncio client sends its {@code ASKING} on any connection of
+   * its pool, and a client without cluster support sends none.
+   */
+  private boolean isProofExpected(Reply error) {
+    return RequestSequence.isRedirection(error)
+        && !hasReportedRefusal
+        && blockedCallCount < MAX_BLOCKED_CALL_COUNT;
   }
 
   private IntFunction<Reply> redirectAllSlotsToSelf() {
@@ -233,11 +273,27 @@ public final class PipelineOrder {
       endWithholding(hasPaused);
     } else if (!state.isWithholding() && (hasPaused || pauses.haveMovedSlotsPaused())) {
       sequence.endRedirection();
-      if (getRefusalEnd() == RefusalEnd.PIPELINE_END) {
-        sequence.clearEndedRefusals();
-      }
+    }
+    if (hasPaused) {
+      abortIdleConnection();
     }
     connection.advance();
+  }
+
+  /** Lets the library replace the connection now, while that is unlikely to fail a call. */
+  private void abortIdleConnection() {
+    if (abort.isStarted() || client.isTransactionActive()) {
+      return;
+    }
+    connection.getReplies().encodeReadyReplies(connection.getLoop());
+    if (connection.getReplies().getQueuedCount() > 0) {
+      return;
+    }
+    if (getRefusalEnd() == RefusalEnd.PROTOCOL_ABORT) {
+      abort.sendMalformedReply();
+    } else if (getRefusalEnd() == RefusalEnd.NEXT_CALL && hasReportedRefusal) {
+      abort.sendUnsolicitedError();
+    }
   }
 
   private void endWithholding(boolean hasPaused) {
@@ -246,6 +302,7 @@ public final class PipelineOrder {
     withheldExchange = null;
     if (wasBlocked && getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       redirectAllSlotsToSelf();
+      blockedCallCount++;
     }
     if (sequence.isInOpenRefusal(withheldNumber)) {
       sequence.endRefusal();
@@ -253,40 +310,11 @@ public final class PipelineOrder {
       // Writes to other slots may be in flight, and one of them may yet be refused.
       sequence.endRedirection();
     }
-    switch (getRefusalEnd()) {
-      case NEW_CONNECTION -> {
-        // Without a pause, no later write is known to be outside the pipeline.
-        if (!hasPaused || (wasBlocked && !client.isTransactionActive())) {
-          connection.getSession().quit();
-        }
-      }
-      case NEXT_CALL -> {
-        if (wasBlocked) {
-          countBlockedCall();
-        }
-      }
-      case PIPELINE_END -> forgetErrors();
-    }
-  }
-
-  /**
-   * The asyncio client sends its {@code ASKING} on another connection, and a client without cluster
-   * support sends none. Repeated small bursts are their retries. Large ones may be one pipeline.
-   */
-  private void countBlockedCall() {
-    blockedSmallCallCount = burst.isSmall() ? blockedSmallCallCount + 1 : 0;
-    blockedLargeCallCount = burst.isSmall() ? 0 : blockedLargeCallCount + 1;
-    if (blockedSmallCallCount == MAX_BLOCKED_CALL_COUNT) {
-      forgetErrors();
-    } else if (blockedLargeCallCount == MAX_BLOCKED_CALL_COUNT) {
+    // Without a pause, no later write is known to be outside the pipeline.
+    if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
+        && (!hasPaused || (wasBlocked && !client.isTransactionActive()))) {
       connection.getSession().quit();
     }
-  }
-
-  private void forgetErrors() {
-    sequence.clearEndedRefusals();
-    blockedSmallCallCount = 0;
-    blockedLargeCallCount = 0;
   }
 
   private RefusalEnd getRefusalEnd() {
