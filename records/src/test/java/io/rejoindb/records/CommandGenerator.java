@@ -184,6 +184,49 @@ final class CommandGenerator {
           .lines()
           .toList();
 
+  /**
+   * They show no time, and none trims with {@code ~}, which depends on Valkey's nodes. {@code
+   * XREAD} gets no {@code +}, for which Valkey 9.1 misses the last entry once a later one is
+   * deleted.
+   */
+  static final List<String> STREAM_TEMPLATES =
+      """
+      XADD stream trim? newid field value
+      XADD stream newid field item field member field?
+      XADD stream 7-* field member
+      XADD stream 7-* field member
+      XADD stream 7-* field member
+      XADD stream NOMKSTREAM 7-* field member
+      XTRIM stream trim trim?
+      XDEL stream id id? id?
+      XLEN key
+      XRANGE stream idbound idbound popcount?
+      XRANGE stream - +
+      XREVRANGE stream idbound idbound popcount?
+      XSETID stream id setid? setid?
+      XREAD popcount? STREAMS stream readid
+      XREAD STREAMS stream key readid readid?
+      XGROUP CREATE stream group readid MKSTREAM? entriesread?
+      XGROUP CREATE stream group 0 MKSTREAM
+      XGROUP SETID stream group readid entriesread?
+      XGROUP subcommand
+      XREADGROUP GROUP group consumer COUNT count NOACK? STREAMS stream >
+      XREADGROUP GROUP group consumer STREAMS stream stream > readid
+      XREADGROUP GROUP group consumer popcount? STREAMS stream readid
+      XACK stream group id id? id?
+      XPENDING stream group
+      XPENDING stream group idbound idbound count consumer?
+      XPENDING stream group - + 1000 consumer?
+      XCLAIM stream group consumer idle id id? claim? claim?
+      XAUTOCLAIM stream group consumer idle idbound popcount? JUSTID?
+      XINFO GROUPS stream
+      XINFO STREAM stream
+      XINFO STREAM stream FULL popcount?
+      XINFO CONSUMERS stream group
+      """
+          .lines()
+          .toList();
+
   /** Commands on keys of any type, which join those of a collection type. */
   private static final List<String> KEY_TEMPLATES =
       List.of(
@@ -229,6 +272,21 @@ final class CommandGenerator {
           Map.entry("popcount", "COUNT count|COUNT count|COUNT|COUNT 1 X"),
           Map.entry("pivot", "BEFORE|AFTER|after|X"),
           Map.entry("lpos", "RANK index|RANK 2|RANK -2|COUNT count|MAXLEN count|X"),
+          Map.entry("stream", "{t}a|{t}a|{t}a|{t}b|key"),
+          Map.entry("group", "g|g|g|g:|" + "g".repeat(100)),
+          Map.entry("consumer", "a|a|a:|b b|\u00ff|"),
+          Map.entry("id", "0|3|7|7-1|7-2|7-3|7-4|7-5|7-7|7-9|7-10|7-12|7-20|07-+1|x|7-|-"),
+          Map.entry("newid", "id|id|0-*|3-*|7-*|7-*|x-*"),
+          Map.entry("readid", "id|id|0|0|$|>"),
+          Map.entry("idbound", "id|id|-|-|+|+|(7|(7-2|(0-0|(+|18446744073709551615"),
+          Map.entry("trim", "MAXLEN 40|MAXLEN = 9|MAXLEN count|MINID id|MAXLEN 40 LIMIT 1"),
+          Map.entry("setid", "ENTRIESADDED count|MAXDELETEDID id|X"),
+          Map.entry("entriesread", "ENTRIESREAD count|ENTRIESREAD -2|X"),
+          Map.entry(
+              "subcommand",
+              "DESTROY stream group|CREATECONSUMER stream group consumer|DELCONSUMER stream group consumer|DELCONSUMER stream group|X key g"),
+          Map.entry("idle", "0|0|0|-1|3600000|x"),
+          Map.entry("claim", "FORCE|JUSTID|RETRYCOUNT count|IDLE 5|LASTID id|X|TIME"),
           Map.entry("field", "f|g|h||f1|f77"),
           Map.entry("number", NUMBERS),
           Map.entry("value", "number|number|hello|yellow|\u0000\r\n\u00ff|long"),
@@ -283,7 +341,8 @@ final class CommandGenerator {
 
   /** Returns the templates of all types. */
   static List<String> listAllTemplates() {
-    return Stream.of(TEMPLATES, SET_TEMPLATES, SORTED_SET_TEMPLATES, LIST_TEMPLATES)
+    return Stream.of(
+            TEMPLATES, SET_TEMPLATES, SORTED_SET_TEMPLATES, LIST_TEMPLATES, STREAM_TEMPLATES)
         .flatMap(List::stream)
         .toList();
   }

@@ -150,6 +150,7 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
       case Reply.Map map -> formatElements(map.keysAndValues(), "{", "}");
       case Reply.EncodedMap map -> format(TokenResult.of(0, 0, map).decodeReply());
       case Reply.Set set -> formatElements(set.elements(), "(", ")");
+      case Reply.PairMap map -> format(map.toAggregate(RespVersion.RESP3));
       case Reply.Pairs pairs -> format(pairs.toArray(RespVersion.RESP3));
       default -> reply.toString();
     };

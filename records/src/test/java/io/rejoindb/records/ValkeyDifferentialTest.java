@@ -60,6 +60,7 @@ class ValkeyDifferentialTest extends ServingFixture {
                 Arguments.of(seed, "sets", CommandGenerator.SET_TEMPLATES),
                 Arguments.of(seed, "sorted sets", CommandGenerator.SORTED_SET_TEMPLATES),
                 Arguments.of(seed, "lists", CommandGenerator.LIST_TEMPLATES),
+                Arguments.of(seed, "streams", CommandGenerator.STREAM_TEMPLATES),
                 Arguments.of(seed, "all types", CommandGenerator.listAllTemplates())));
   }
 
@@ -77,6 +78,14 @@ class ValkeyDifferentialTest extends ServingFixture {
     compareReplies(
         CommandGenerator.createForLargeValues(seed)
             .selectTemplates(CommandGenerator.LIST_TEMPLATES),
+        COMMAND_COUNT / 4);
+    assertDeletionLeavesNoRow();
+  }
+
+  @Test
+  void repliesOfStreamsWithLargeValuesEqualThoseOfValkey() throws IOException {
+    compareReplies(
+        CommandGenerator.createForLargeValues(1).selectTemplates(CommandGenerator.STREAM_TEMPLATES),
         COMMAND_COUNT / 4);
     assertDeletionLeavesNoRow();
   }
@@ -160,8 +169,13 @@ class ValkeyDifferentialTest extends ServingFixture {
     return normalize(name, expected).equals(normalize(name, actual));
   }
 
-  /** Sorts what has no defined order. */
+  /** Sorts what has no defined order, and hides times and the internals of a stream. */
   private static Object normalize(String name, Reply reply) {
+    if (name.equals("XINFO") || name.equals("XPENDING")) {
+      return format(reply)
+          .replaceAll("(radix-tree-\\w+|idle|inactive|-time)(\\W{1,2})\\d+", "$1$2N")
+          .replaceAll("(\\[\\d+-\\d+ (?:[^ \\[\\]]* )?)\\d+( \\d+\\])", "$1N$2");
+    }
     if (reply instanceof Reply.Map(List<Reply> elements) && name.equals("HGETALL")) {
       return IntStream.range(0, elements.size() / 2)
           .mapToObj(index -> format(Reply.array(elements.subList(2 * index, 2 * index + 2))))

@@ -348,6 +348,23 @@ public sealed interface Reply {
     }
   }
 
+  /**
+   * Alternating keys and values, as {@code XREAD} replies. A map, but an array of pairs in RESP2.
+   */
+  record PairMap(List<Reply> keysAndValues) implements Reply {
+    /** Returns the map or array that stands for this reply in {@code version}. */
+    public Reply toAggregate(RespVersion version) {
+      return version == RespVersion.RESP3
+          ? map(keysAndValues)
+          : new Pairs(keysAndValues).toArray(RespVersion.RESP3);
+    }
+
+    @Override
+    public void encode(ByteBuf out, RespVersion version) {
+      toAggregate(version).encode(out, version);
+    }
+  }
+
   /** Alternating keys and values. A flat array in RESP2. */
   record Map(List<Reply> keysAndValues) implements Reply {
     public Map {

@@ -123,6 +123,7 @@ public final class Namespace {
         yield this::mapRangeReply;
       }
       case "lmpop", "zmpop" -> this::mapPopReply;
+      case "xread", "xreadgroup" -> this::mapStreamsReply;
       case "copy" -> {
         replaceTargetDatabase(arguments, replacements);
         yield UnaryOperator.identity();
@@ -161,6 +162,16 @@ public final class Namespace {
     return reply instanceof Reply.Array(List<Reply> fields)
         ? Reply.array(removePrefix(fields.get(0)), fields.get(1))
         : reply;
+  }
+
+  private Reply mapStreamsReply(Reply reply) {
+    return switch (reply) {
+      case Reply.Array(List<Reply> streams) ->
+          Reply.array(streams.stream().map(this::mapPopReply).toList());
+      // Only the keys of the map are bulk strings.
+      case Reply.Map(List<Reply> keysAndEntries) -> Reply.map(removePrefixes(keysAndEntries));
+      default -> reply;
+    };
   }
 
   private Reply mapRangeReply(Reply reply) {

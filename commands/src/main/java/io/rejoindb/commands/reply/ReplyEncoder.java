@@ -149,6 +149,7 @@ public final class ReplyEncoder {
         beginElements(aggregate.firstElements());
       }
       case Reply.Pairs pairs -> nextReply = pairs.toArray(version);
+      case Reply.PairMap map -> nextReply = map.toAggregate(version);
       case Reply.PreEncoded encoded -> beginEncoded(encoded.getBytes(version));
       case Reply.SimpleString _, Reply.SimpleError _, Reply.Verbatim _ ->
           beginEncoded(RespEncoder.encodeToBytes(reply, version));

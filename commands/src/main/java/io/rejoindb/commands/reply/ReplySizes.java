@@ -26,6 +26,7 @@ public final class ReplySizes {
       case Reply.Array(List<Reply> elements) -> estimateElements(elements);
       case Reply.Set(List<Reply> elements) -> estimateElements(elements);
       case Reply.Pairs(List<Reply> elements) -> estimateElements(elements);
+      case Reply.PairMap(List<Reply> elements) -> estimateElements(elements);
       case Reply.Map(List<Reply> elements) -> estimateElements(elements);
       case Reply.StreamedAggregate aggregate -> estimateElements(aggregate.firstElements());
     };

@@ -8,6 +8,7 @@ import io.rejoindb.resp.Reply;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class CommandSpec {
   private final String group;
   private final int arity;
   private final ArgumentPositions keyPositions;
+  private final @Nullable Function<Arguments, ArgumentPositions> keyLocator;
   private final ArgumentPositions valuePositions;
   private final Distribution distribution;
   private final EnumSet<CommandFlag> flags;
@@ -43,6 +45,7 @@ public final class CommandSpec {
     group = builder.group;
     arity = builder.arity;
     keyPositions = builder.keyPositions;
+    keyLocator = builder.keyLocator;
     valuePositions = builder.valuePositions;
     distribution = builder.distribution;
     flags = builder.flags.clone();
@@ -73,6 +76,11 @@ public final class CommandSpec {
   /** For a command that runs others, these are the positions of the key that routes it. */
   public ArgumentPositions getKeyPositions() {
     return keyPositions;
+  }
+
+  /** Returns whether options precede the keys, so that {@link #getKeyPositions} does not apply. */
+  public boolean hasMovableKeys() {
+    return keyLocator != null;
   }
 
   public Distribution getDistribution() {
@@ -126,21 +134,20 @@ public final class CommandSpec {
 
   /** Returns the keys at {@link #getKeyPositions}, as {@code COMMAND GETKEYS} does. */
   public List<byte[]> listKeys(byte[][] words) {
-    return keyPositions.selectWords(words);
+    return locateKeys(words).selectWords(words);
   }
 
   /** Returns null if the command has no key. */
   public byte @Nullable [] findFirstKey(byte[][] words) {
-    return hasKeys() ? words[keyPositions.first()] : null;
+    return hasKeys() ? words[locateKeys(words).first()] : null;
   }
 
   /** Returns the slot of {@link #listKeys}, {@link #NO_SLOT} or {@link #CROSS_SLOT}. */
   public int computeSlot(byte[][] words) {
     int slot = NO_SLOT;
-    int lastIndex = keyPositions.findLastIndex(words);
-    for (int index = keyPositions.first();
-        index <= lastIndex;
-        index = keyPositions.getNextIndex(index)) {
+    ArgumentPositions keys = locateKeys(words);
+    int lastIndex = keys.findLastIndex(words);
+    for (int index = keys.first(); index <= lastIndex; index = keys.getNextIndex(index)) {
       int keySlot = HashSlots.computeSlot(words[index]);
       if (slot != NO_SLOT && keySlot != slot) {
         return CROSS_SLOT;
@@ -186,12 +193,15 @@ public final class CommandSpec {
     if (arity > 0 ? words.length != arity : words.length < -arity) {
       throw Arguments.createArityError(name);
     }
-    int lastIndex = keyPositions.findLastIndex(words);
-    for (int index = keyPositions.first();
-        index <= lastIndex;
-        index = keyPositions.getNextIndex(index)) {
+    ArgumentPositions keys = locateKeys(words);
+    int lastIndex = keys.findLastIndex(words);
+    for (int index = keys.first(); index <= lastIndex; index = keys.getNextIndex(index)) {
       Arguments.checkKeyLength(words[index]);
     }
+  }
+
+  private ArgumentPositions locateKeys(byte[][] words) {
+    return keyLocator == null ? keyPositions : keyLocator.apply(new Arguments(name, words));
   }
 
   /** Collects the properties of a {@link CommandSpec}. */
@@ -201,6 +211,7 @@ public final class CommandSpec {
     private final int arity;
     private final EnumSet<CommandFlag> flags = EnumSet.noneOf(CommandFlag.class);
     private ArgumentPositions keyPositions = ArgumentPositions.at(1);
+    private @Nullable Function<Arguments, ArgumentPositions> keyLocator;
     private ArgumentPositions valuePositions = ArgumentPositions.NONE;
     private Distribution distribution = Distribution.SINGLE_SLOT;
     private @Nullable NestingSyntax nestingSyntax;
@@ -219,6 +230,12 @@ public final class CommandSpec {
 
     public Builder setKeys(ArgumentPositions positions) {
       keyPositions = positions;
+      return this;
+    }
+
+    /** {@code locator} finds keys that follow options, or throws a {@link CommandException}. */
+    Builder setKeyLocator(Function<Arguments, ArgumentPositions> locator) {
+      keyLocator = locator;
       return this;
     }
 

@@ -50,6 +50,7 @@ public final class CommandSpecs {
             SetSpecs.createSpecs(),
             SortedSetSpecs.createSpecs(),
             ListSpecs.createSpecs(),
+            StreamSpecs.createSpecs(),
             KeySpecs.createSpecs(),
             RecordSpecs.createSpecs(),
             RouterSpecs.createSpecs(),

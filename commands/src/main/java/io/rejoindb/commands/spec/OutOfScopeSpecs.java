@@ -16,13 +16,6 @@ final class OutOfScopeSpecs {
     addGroup(specs, "sorting commands", "sort sort_ro");
     addGroup(
         specs,
-        "streams",
-        """
-        xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup
-        xrevrange xsetid xtrim\
-        """);
-    addGroup(
-        specs,
         "geospatial indexes",
         "geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore");
     addGroup(specs, "HyperLogLogs", "pfadd pfcount pfmerge");

@@ -67,12 +67,22 @@ final class CommandCatalog {
     Map<String, Reply> byName = new TreeMap<>();
     localArities
         .get()
-        .forEach((name, arity) -> addEntry(byName, name, arity, "stale", ArgumentPositions.NONE));
+        .forEach((name, arity) -> addEntry(byName, name, arity, ArgumentPositions.NONE, "stale"));
     for (CommandSpec command : CommandSpecs.getAll()) {
       if (command.isSupported()) {
         String flag =
             command.equals(CommandSpecs.WATCH) ? "fast" : command.isWrite() ? "write" : "readonly";
-        addEntry(byName, command.getName(), command.getArity(), flag, command.getKeyPositions());
+        if (command.hasMovableKeys()) {
+          addEntry(
+              byName,
+              command.getName(),
+              command.getArity(),
+              ArgumentPositions.NONE,
+              flag,
+              "movablekeys");
+        } else {
+          addEntry(byName, command.getName(), command.getArity(), command.getKeyPositions(), flag);
+        }
       }
     }
     byName.replaceAll((_, entry) -> Reply.preEncode(entry));
@@ -84,14 +94,14 @@ final class CommandCatalog {
 
   /** The last four elements are categories, tips, key specifications and subcommands. */
   private static void addEntry(
-      Map<String, Reply> entries, String name, int arity, String flag, ArgumentPositions keys) {
+      Map<String, Reply> entries, String name, int arity, ArgumentPositions keys, String... flags) {
     Reply none = Reply.array();
     entries.put(
         name,
         Reply.array(
             Reply.bulk(name),
             Reply.integer(arity),
-            Reply.set(List.of(Reply.simpleString(flag))),
+            Reply.set(Arrays.stream(flags).map(Reply::simpleString).toList()),
             Reply.integer(keys.first()),
             Reply.integer(keys.last()),
             Reply.integer(keys.step()),

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * @param slot the slot of the request, or {@link SlotTag#ABSENT} in a result from before format 4
  * @param fingerprint a checksum of the request's arguments
  * @param encodedReply the reply in RESP3; empty for {@code OK}, the most common one. RESP3 does not
- *     mark the null arrays of RESP2, nor the arrays of pairs that it flattens, so the path of each
+ *     mark the null arrays of RESP2, nor its other forms of pairs and maps, so the path of each
  *     follows: a depth (1 byte) and as many array indexes (4 bytes each).
  */
 public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
@@ -108,6 +108,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
       case Reply.Array(List<Reply> elements) -> countElements(elements);
       case Reply.Map(List<Reply> elements) -> countElements(elements);
       case Reply.Pairs(List<Reply> elements) -> countElements(elements);
+      case Reply.PairMap(List<Reply> elements) -> countElements(elements);
       case Reply.Set(List<Reply> elements) -> countElements(elements);
       case Reply.EncodedMap map -> 2L * map.pairCount();
       default -> 0;
@@ -123,31 +124,46 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   }
 
   private static void writePairPaths(Reply reply, List<Integer> path, ByteBuf out) {
-    if (reply instanceof Reply.Pairs || reply.equals(Reply.NULL_ARRAY)) {
+    if (reply instanceof Reply.Pairs
+        || reply instanceof Reply.PairMap
+        || reply.equals(Reply.NULL_ARRAY)) {
       out.writeByte(path.size());
       path.forEach(out::writeInt);
-    } else if (reply instanceof Reply.Array(List<Reply> elements)) {
-      for (int index = 0; index < elements.size(); index++) {
-        path.add(index);
-        writePairPaths(elements.get(index), path, out);
-        path.removeLast();
-      }
+    }
+    List<Reply> elements =
+        switch (reply) {
+          case Reply.Array array -> array.elements();
+          case Reply.PairMap map -> map.keysAndValues();
+          default -> List.of();
+        };
+    for (int index = 0; index < elements.size(); index++) {
+      path.add(index);
+      writePairPaths(elements.get(index), path, out);
+      path.removeLast();
     }
   }
 
   private static Reply restorePairs(Reply reply, List<Integer> path, Set<List<Integer>> pairPaths) {
-    if (!(reply instanceof Reply.Array(List<Reply> elements))) {
-      return reply instanceof Reply.Null && pairPaths.contains(path) ? Reply.NULL_ARRAY : reply;
-    }
-    if (pairPaths.contains(path)) {
-      return createPairs(elements);
-    }
+    return switch (reply) {
+      case Reply.Null _ when pairPaths.contains(path) -> Reply.NULL_ARRAY;
+      case Reply.Map(List<Reply> elements) when pairPaths.contains(path) ->
+          new Reply.PairMap(restoreElements(elements, path, pairPaths));
+      case Reply.Array(List<Reply> elements) ->
+          pairPaths.contains(path)
+              ? createPairs(elements)
+              : Reply.array(restoreElements(elements, path, pairPaths));
+      default -> reply;
+    };
+  }
+
+  private static List<Reply> restoreElements(
+      List<Reply> elements, List<Integer> path, Set<List<Integer>> pairPaths) {
     List<Reply> restored = new ArrayList<>();
     for (Reply element : elements) {
       path.add(restored.size());
       restored.add(restorePairs(element, path, pairPaths));
       path.removeLast();
     }
-    return Reply.array(restored);
+    return restored;
   }
 }

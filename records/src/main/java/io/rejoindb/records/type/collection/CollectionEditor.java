@@ -173,7 +173,7 @@ public final class CollectionEditor extends CollectionReader {
   private byte @Nullable [] putElementRow(ElementKeys elementKeys, byte[] name, byte[] value) {
     RowKey elementKey = elementKeys.forElement(name);
     byte[] oldRow =
-        createdKeys != null && createdKeys.add(elementKey)
+        (createdKeys != null && createdKeys.add(elementKey)) || isKnownAbsent(name)
             ? null
             : writer.getRows().getValue(elementKey);
     if (oldRow == null) {
@@ -191,6 +191,14 @@ public final class CollectionEditor extends CollectionReader {
       writer.putRow(elementKey, value);
     }
     return oldRow;
+  }
+
+  /** The rank tree is usually cached, whereas the lookup of a missing row goes to the disk. */
+  private boolean isKnownAbsent(byte[] name) {
+    return ranks != null
+        && rankOrder != null
+        && rankOrder.ignoresValues()
+        && !ranks.containsKey(rankOrder.createRankKey(name, NO_VALUE));
   }
 
   private void deleteChunks(RowKey elementKey, byte[] name, byte[] row) {

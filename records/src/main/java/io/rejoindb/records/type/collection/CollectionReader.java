@@ -76,6 +76,11 @@ public class CollectionReader {
     return getElementCount() == 0;
   }
 
+  /** Counts {@code byteCount} bytes that the request keeps in memory. */
+  public final void countHeldBytes(long byteCount) {
+    keyspace.countReadBytes(byteCount);
+  }
+
   public final boolean hasElement(byte[] name) {
     // A packed collection has no row whose lookup would count as work.
     keyspace.countWork(packedElements.size());

@@ -26,6 +26,11 @@ public final class ListType extends CollectionType {
         }
 
         @Override
+        public boolean ignoresValues() {
+          return true;
+        }
+
+        @Override
         public byte[] extractName(byte[] rankKey) {
           return rankKey;
         }

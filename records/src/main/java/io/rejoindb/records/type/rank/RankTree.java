@@ -91,6 +91,14 @@ public final class RankTree {
     return keyCount + (index >= 0 ? index : -index - 1);
   }
 
+  public boolean containsKey(byte[] key) {
+    RankNode node = getRoot();
+    while (!node.isLeaf()) {
+      node = readChild(node, node.findChild(key));
+    }
+    return node.searchKey(key) >= 0;
+  }
+
   /**
    * Returns the key with {@code rank}, which must exist. Neighboring ranks take O(1) on average.
    */

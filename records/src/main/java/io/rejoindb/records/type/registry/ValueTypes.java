@@ -11,6 +11,7 @@ import io.rejoindb.records.type.hash.HashType;
 import io.rejoindb.records.type.list.ListType;
 import io.rejoindb.records.type.set.SetType;
 import io.rejoindb.records.type.sortedset.SortedSetType;
+import io.rejoindb.records.type.stream.StreamType;
 import io.rejoindb.records.type.string.StringType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,8 @@ public final class ValueTypes {
           HashType.INSTANCE,
           SetType.INSTANCE,
           SortedSetType.INSTANCE,
-          ListType.INSTANCE);
+          ListType.INSTANCE,
+          StreamType.INSTANCE);
 
   private static final @Nullable ValueType[] TYPES_BY_ID = new ValueType[Encoding.TYPE_ID_COUNT];
 

@@ -1,0 +1,2 @@
+/** Streams and their consumer groups. */
+package io.rejoindb.records.type.stream;
