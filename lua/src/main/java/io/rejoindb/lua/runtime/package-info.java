@@ -1,0 +1,2 @@
+/** Executes compiled functions, and meters their work, memory and recursion. */
+package io.rejoindb.lua.runtime;
