@@ -105,7 +105,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     ConnectionMemory memory = session.getMemory();
     input = new InputQueue(memory.input());
     channel.config().setRecvByteBufAllocator(input);
-    reader = new RequestReader(session, input, backend, this::onMemoryAvailable);
+    reader = new RequestReader(session, input, backend, context.scripts(), this::onMemoryAvailable);
     output = new OutputQueue(channel, memory.output(), reader::hasInput, this::onSent);
     pushes = new PushQueue(memory.replies());
     writer =

@@ -40,6 +40,11 @@ public interface RowReader {
    */
   default void countWork(long byteCount) {}
 
+  /** Returns the work so far, with that of reads, or 0 if this reader does not measure it. */
+  default long getWorkBytes() {
+    return 0;
+  }
+
   /**
    * Puts a row that this reader has returned into the cache, if it has one, even if that is full.
    */

@@ -1,12 +1,17 @@
 package io.rejoindb.commands.namespace;
 
+import io.rejoindb.commands.spec.ScriptSyntax;
+
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
@@ -14,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -25,6 +31,8 @@ public final class Namespace {
 
   /** No character of it has a meaning in a glob pattern or a hash tag. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
+
+  private static final Pattern PREFIX = Pattern.compile("\\{(" + NAME + ")}:(1[0-5]|\\d):");
 
   private final String name;
   private final byte[] prefix;
@@ -43,6 +51,15 @@ public final class Namespace {
           "expected 1 to 64 letters, digits, '_', '.' or '-', but got \"" + name + "\"");
     }
     return new Namespace(name, 0);
+  }
+
+  /** Returns the database whose prefix starts {@code storedKey}. */
+  public static Namespace parsePrefix(byte[] storedKey) {
+    Matcher matcher = PREFIX.matcher(new String(storedKey, US_ASCII));
+    if (!matcher.lookingAt()) {
+      throw new CommandException("ERR expected a word that starts with {name}:database:");
+    }
+    return new Namespace(matcher.group(1), Integer.parseInt(matcher.group(2)));
   }
 
   public String getName() {
@@ -94,7 +111,18 @@ public final class Namespace {
     UnaryOperator<Reply> replyMapper = collectReplacements(spec, words, replacements);
     byte[][] rewritten = new byte[words.length][];
     Arrays.setAll(rewritten, index -> replacements.getOrDefault(words[index], words[index]));
-    return new KeyedCommand(spec, rewritten, replyMapper);
+    return new KeyedCommand(isEval(spec) ? convertEval(spec) : spec, rewritten, replyMapper);
+  }
+
+  private static boolean isEval(CommandSpec spec) {
+    return spec.hasFlag(CommandFlag.RUNS_SCRIPT) && !spec.getName().startsWith("rj.");
+  }
+
+  /** Returns {@code RJ.EVAL} or its read-only form, with which the replica adds the prefix. */
+  private static CommandSpec convertEval(CommandSpec spec) {
+    ScriptSyntax.checkScriptIsResolved(spec.getName());
+    return CommandSpecs.get("rj." + spec.getName())
+        .resolveVariant(spec.isWrite() ? null : AccessRole.READ_ONLY);
   }
 
   /**
@@ -104,6 +132,12 @@ public final class Namespace {
   private UnaryOperator<Reply> collectReplacements(
       CommandSpec spec, byte[][] words, IdentityHashMap<byte[], byte[]> replacements) {
     Consumer<byte[]> keyVisitor = key -> replacements.put(key, addPrefix(key));
+    if (isEval(spec)) {
+      spec.listKeys(words).forEach(replacements::remove);
+      replacements.put(words[0], convertEval(spec).getName().getBytes(US_ASCII));
+      keyVisitor.accept(words[2]);
+      return UnaryOperator.identity();
+    }
     spec.listKeys(words).forEach(keyVisitor);
     Arguments arguments = new Arguments(spec.getName(), words);
     return switch (spec.getName()) {

@@ -12,6 +12,8 @@ public enum CommandFlag {
   DELETES_ALL_KEYS,
   /** Its key only selects the group, all of whose slots it reads or changes. */
   SPANS_GROUP,
+  /** It runs a Lua script, which may use any key in the slot of those that it names. */
+  RUNS_SCRIPT,
   /** {@code MULTI} cannot queue it. */
   NO_MULTI,
   /** Neither {@code RJ.TXN} nor {@code RJ.ONCE} can run it, although it has a key. */

@@ -99,6 +99,18 @@ public final class CommandSpec {
     return hasFlag(CommandFlag.WRITE);
   }
 
+  public boolean acceptsWordCount(int wordCount) {
+    return arity > 0 ? wordCount == arity : wordCount >= -arity;
+  }
+
+  /** A script runs no command that runs others, or that needs more than a keyspace. */
+  public boolean isAllowedInScript() {
+    return nestingSyntax == null
+        && !hasFlag(CommandFlag.RUNS_SCRIPT)
+        && !hasFlag(CommandFlag.NO_NESTING)
+        && !hasFlag(CommandFlag.ROUTER_ONLY);
+  }
+
   /** Returns false for a Valkey command that is out of scope. */
   public boolean isSupported() {
     return !hasFlag(CommandFlag.OUT_OF_SCOPE);
@@ -139,7 +151,8 @@ public final class CommandSpec {
 
   /** Returns null if the command has no key. */
   public byte @Nullable [] findFirstKey(byte[][] words) {
-    return hasKeys() ? words[locateKeys(words).first()] : null;
+    int index = locateKeys(words).first();
+    return index > 0 ? words[index] : null;
   }
 
   /** Returns the slot of {@link #listKeys}, {@link #NO_SLOT} or {@link #CROSS_SLOT}. */
@@ -190,7 +203,7 @@ public final class CommandSpec {
       throw new CommandException(
           "ERR unsupported command '%s': %s are out of scope".formatted(name, group));
     }
-    if (arity > 0 ? words.length != arity : words.length < -arity) {
+    if (!acceptsWordCount(words.length)) {
       throw Arguments.createArityError(name);
     }
     ArgumentPositions keys = locateKeys(words);

@@ -53,6 +53,7 @@ public final class CommandSpecs {
             StreamSpecs.createSpecs(),
             KeySpecs.createSpecs(),
             RecordSpecs.createSpecs(),
+            ScriptSpecs.createSpecs(),
             RouterSpecs.createSpecs(),
             OutOfScopeSpecs.createSpecs())
         .flatMap(List::stream)

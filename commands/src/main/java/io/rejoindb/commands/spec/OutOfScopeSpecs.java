@@ -28,7 +28,7 @@ final class OutOfScopeSpecs {
         httl\
         """);
     addGroup(specs, "serialized values", "dump restore migrate");
-    addGroup(specs, "scripts", "eval eval_ro evalsha evalsha_ro fcall fcall_ro script");
+    addGroup(specs, "functions", "fcall fcall_ro");
     addGroup(
         specs,
         "pub/sub channels",

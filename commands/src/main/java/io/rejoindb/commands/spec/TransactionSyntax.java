@@ -6,6 +6,8 @@ import io.rejoindb.resp.HashSlots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -52,6 +54,22 @@ public final class TransactionSyntax {
   /** Passes the keys of the clauses to {@code keyVisitor}, instead of checking their slots. */
   public static Clauses parseTransaction(Arguments arguments, Consumer<byte[]> keyVisitor) {
     List<ConditionClause> conditions = new ArrayList<>();
+    int index = parseConditions(arguments, keyVisitor, conditions);
+    return new Clauses(conditions, parseSteps(arguments, index, keyVisitor));
+  }
+
+  /** Passes the word range of each step of {@code RJ.TXN} to {@code visitor}, up to any error. */
+  public static void visitStepRanges(Arguments arguments, BiConsumer<Integer, Integer> visitor) {
+    try {
+      visitStepRanges(arguments, parseConditions(arguments, _ -> {}, new ArrayList<>()), visitor);
+    } catch (CommandException _) {
+      // The execution reports it.
+    }
+  }
+
+  /** Returns the index after the last {@code IF} clause. */
+  private static int parseConditions(
+      Arguments arguments, Consumer<byte[]> keyVisitor, List<ConditionClause> conditions) {
     int index = 2;
     while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
       byte[] key = arguments.getBytes(index + 1);
@@ -64,7 +82,7 @@ public final class TransactionSyntax {
     if (index > arguments.getCount()) {
       throw Arguments.createSyntaxError();
     }
-    return new Clauses(conditions, parseSteps(arguments, index, keyVisitor));
+    return index;
   }
 
   /** Returns the command that {@code RJ.ONCE} runs. */
@@ -101,6 +119,15 @@ public final class TransactionSyntax {
   static List<Invocation> parseSteps(
       Arguments arguments, int startIndex, Consumer<byte[]> keyVisitor) {
     List<Invocation> steps = new ArrayList<>();
+    visitStepRanges(
+        arguments,
+        startIndex,
+        (start, end) -> steps.add(parseNested(arguments, start, end, keyVisitor)));
+    return steps;
+  }
+
+  private static void visitStepRanges(
+      Arguments arguments, int startIndex, BiConsumer<Integer, Integer> visitor) {
     for (int index = startIndex; index < arguments.getCount(); ) {
       if (!arguments.getKeyword(index).equals("DO")) {
         throw new CommandException(
@@ -114,10 +141,9 @@ public final class TransactionSyntax {
             "ERR the count of DO is %d, but %d arguments follow"
                 .formatted(wordCount, arguments.getCount() - index));
       }
-      steps.add(parseNested(arguments, index, index + (int) wordCount, keyVisitor));
+      visitor.accept(index, index + (int) wordCount);
       index += (int) wordCount;
     }
-    return steps;
   }
 
   private static Invocation parseNested(
@@ -132,6 +158,7 @@ public final class TransactionSyntax {
           "ERR '%s' is not a command that '%s' can run"
               .formatted(arguments.getText(startIndex), arguments.commandName()));
     }
+    ScriptSyntax.checkScriptIsResolved(spec.getName());
     spec.listKeys(words).forEach(keyVisitor);
     return new Invocation(spec, words);
   }

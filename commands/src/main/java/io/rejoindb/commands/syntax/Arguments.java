@@ -80,4 +80,17 @@ public record Arguments(String commandName, byte[][] words) {
   public static CommandException createArityError(String commandName) {
     return new CommandException("ERR wrong number of arguments for '" + commandName + "' command");
   }
+
+  /** Compares with the lower-case {@code prefix} in any letter case, without allocating. */
+  public static boolean startsWith(byte[] word, String prefix) {
+    if (word.length < prefix.length()) {
+      return false;
+    }
+    for (int index = 0; index < prefix.length(); index++) {
+      if (Character.toLowerCase(word[index] & 0xff) != prefix.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
 }

@@ -34,6 +34,11 @@ public record LocalCommand<C>(
   public interface Handler<C> {
     Exchange execute(C client, LocalArguments arguments);
 
+    /** Returns whether a transaction runs the command at once, and keeps the reply for EXEC. */
+    default boolean runsWhenQueued() {
+      return false;
+    }
+
     /** Executes an {@link Kind#ORDINARY} command at {@code EXEC}, which cannot wait for a reply. */
     default Reply executeInTransaction(C client, LocalArguments arguments) {
       return requireNonNull(execute(client, arguments).findReply());
@@ -69,7 +74,11 @@ public record LocalCommand<C>(
 
   /** Returns this command, refused to every role but the administrator. */
   public LocalCommand<C> requireAdministrator() {
-    return new LocalCommand<>(id, arity, kind, AccessRole.ADMINISTRATOR, handler);
+    return requireRole(AccessRole.ADMINISTRATOR);
+  }
+
+  public LocalCommand<C> requireRole(AccessRole role) {
+    return new LocalCommand<>(id, arity, kind, role, handler);
   }
 
   public String name() {

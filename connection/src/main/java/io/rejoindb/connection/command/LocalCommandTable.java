@@ -22,6 +22,7 @@ public final class LocalCommandTable<C extends CommandContext> {
             HandshakeCommands.<C>createCommands(),
             ConnectionCommands.<C>createCommands(),
             ClientCommands.<C>createCommands(),
+            ScriptCommands.<C>createCommands(),
             new CommandCatalog(this::listArities).<C>createCommands(),
             backendCommands)
         .flatMap(List::stream)

@@ -100,7 +100,12 @@ public final class LocalInterpreter<C extends CommandContext> {
   private Exchange queueCommand(LocalCommand<C> command, LocalArguments words) {
     ClientSession session = client.getSession();
     AccessRole queuedRole = session.findRole();
-    Reply fixedReply = command.name().equals("unwatch") ? Reply.OK : findAccessError(command);
+    Reply fixedReply =
+        command.name().equals("unwatch")
+            ? Reply.OK
+            : command.handler().runsWhenQueued()
+                ? executeCommand(command, words).findReply()
+                : findAccessError(command);
     Supplier<Reply> action =
         () ->
             fixedReply != null

@@ -1,5 +1,6 @@
 package io.rejoindb.connection.io;
 
+import io.rejoindb.commands.script.ScriptSources;
 import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.PendingInput;
 import io.rejoindb.connection.metrics.ConnectionCounter;
@@ -33,6 +34,7 @@ public final class RequestReader implements PendingInput {
   private final InputQueue input;
   private final Runnable onMemoryAvailable;
   private final Backend backend;
+  private final ScriptSources scripts;
   private final RequestDecoder decoder =
       new RequestDecoder(RequestLimits.UNAUTHENTICATED, this::tryReserve);
 
@@ -48,7 +50,12 @@ public final class RequestReader implements PendingInput {
 
   /** {@code onMemoryAvailable} runs on any thread, and must schedule a {@link #readExchange}. */
   public RequestReader(
-      ClientSession session, InputQueue input, Backend backend, Runnable onMemoryAvailable) {
+      ClientSession session,
+      InputQueue input,
+      Backend backend,
+      ScriptSources scripts,
+      Runnable onMemoryAvailable) {
+    this.scripts = scripts;
     this.session = session;
     this.input = input;
     this.onMemoryAvailable = onMemoryAvailable;
@@ -112,8 +119,7 @@ public final class RequestReader implements PendingInput {
       if (isWaitOver) {
         exchange = refuseWaitingRequest();
       } else {
-        byte[][] arguments =
-            decodedArguments != null ? decodedArguments : input.decodeRequest(decoder);
+        byte[][] arguments = decodedArguments != null ? decodedArguments : decodeRequest();
         decodedArguments = arguments;
         sizeBytes += arguments == null ? 0 : backend.computeSize(arguments);
         if (arguments == null || !tryReserve(sizeBytes)) {
@@ -135,6 +141,15 @@ public final class RequestReader implements PendingInput {
     }
     exchange.admit(session, nowNanos, splitReservation(sizeBytes));
     return exchange;
+  }
+
+  /** Resolves scripts first, so that their sources count in the size of the request. */
+  private byte @Nullable [][] decodeRequest() {
+    byte[][] arguments = input.decodeRequest(decoder);
+    if (arguments != null && session.isAuthenticated()) {
+      scripts.resolveScripts(arguments);
+    }
+    return arguments;
   }
 
   public void discardInput() {

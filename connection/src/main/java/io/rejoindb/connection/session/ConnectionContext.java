@@ -1,5 +1,6 @@
 package io.rejoindb.connection.session;
 
+import io.rejoindb.commands.script.ScriptSources;
 import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.connection.audit.AuditLog;
 import io.rejoindb.connection.loop.ConnectionLoops;
@@ -20,6 +21,7 @@ public record ConnectionContext(
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
     SessionRegistry sessions,
+    ScriptSources scripts,
     AuditLog auditLog) {
   /** {@code auditOutput} must not block. */
   public ConnectionContext(
@@ -36,6 +38,7 @@ public record ConnectionContext(
         new MemoryBudget(options.memoryBudgetBytes()),
         new RequestCountLimit(),
         new SessionRegistry(loops),
+        new ScriptSources(options.memoryBudgetBytes() / 16),
         new AuditLog(auditOutput, loops.getCoreLoop().getEventLoop()));
   }
 

@@ -30,8 +30,8 @@ final class ServerCommands {
             "config|get", -3, (client, arguments) -> executeConfigGet(client, arguments)),
         LocalCommand.create(
             "config|set", -4, (client, arguments) -> executeConfigSet(client, arguments)),
-        // No function or script can be loaded, so none is left afterwards.
-        LocalCommand.createNoOp("script|flush", -2),
+        // No function can be loaded, so none is left afterwards.
+
         LocalCommand.createNoOp("function|flush", -2));
   }
 

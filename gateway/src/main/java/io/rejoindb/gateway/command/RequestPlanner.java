@@ -12,6 +12,7 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.SlotCommand;
+import io.rejoindb.resp.HashSlots;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -49,7 +50,7 @@ public final class RequestPlanner {
     }
     if (slot != CommandSpec.CROSS_SLOT) {
       SlotCommand.Kind kind = SlotCommand.Kind.selectBatchable(spec.isWrite());
-      return new SlotRequest(slot, kind, command.words(), command.replyMapper());
+      return new SlotRequest(selectSlot(slot), kind, command.words(), command.replyMapper());
     }
     if (spec.getDistribution() == Distribution.SINGLE_SLOT) {
       throw createCrossSlotError();
@@ -75,13 +76,23 @@ public final class RequestPlanner {
     int slot = watched.getSlot();
     for (KeyedCommand command : commands) {
       int commandSlot = command.computeSlot();
+      if (commandSlot == CommandSpec.NO_SLOT) {
+        continue;
+      }
       if (commandSlot == CommandSpec.CROSS_SLOT
           || (slot != CommandSpec.NO_SLOT && slot != commandSlot)) {
         throw createCrossSlotError();
       }
       slot = commandSlot;
     }
-    return slot == CommandSpec.NO_SLOT ? null : new ExecRequest(slot, commands, watched);
+    return slot == CommandSpec.NO_SLOT && commands.isEmpty()
+        ? null
+        : new ExecRequest(selectSlot(slot), commands, watched);
+  }
+
+  /** Any group can run a script without keys. */
+  private int selectSlot(int keySlot) {
+    return keySlot == CommandSpec.NO_SLOT ? random.nextInt(HashSlots.SLOT_COUNT) : keySlot;
   }
 
   public void unwatchKeys() {

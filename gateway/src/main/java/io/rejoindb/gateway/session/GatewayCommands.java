@@ -39,8 +39,8 @@ final class GatewayCommands {
                   "role",
                   1,
                   (_, _) -> Reply.array(Reply.bulk("master"), Reply.integer(0), Reply.array())),
-              // No function or script can be loaded, so none is left afterwards.
-              LocalCommand.createNoOp("script|flush", -2),
+              // No function can be loaded, so none is left afterwards.
+
               LocalCommand.createNoOp("function|flush", -2)));
 
   private GatewayCommands() {}

@@ -194,7 +194,7 @@ final class PatternMatcher {
 
   private int findFrontierEnd(int setIndex) {
     if (peekPattern(setIndex) != '[') {
-      throw new LuaError("missing '[' after '%f' in pattern");
+      throw new LuaError("missing '[' after '%%f' in pattern".formatted());
     }
     return findClassEnd(setIndex);
   }

@@ -50,7 +50,7 @@ public final class Sandbox {
 
   /** Gives one run further global variables, which it cannot assign. It may be called once. */
   public static void setVariables(Interpreter interpreter, Map<String, Object> variables) {
-    var _ = interpreter.getState(RunVariables.class, () -> new RunVariables(variables));
+    interpreter.setState(RunVariables.class, new RunVariables(variables));
     variables.values().forEach(interpreter::retainValue);
   }
 

@@ -50,7 +50,7 @@ final class Executor {
     } else if (function instanceof Builtin builtin) {
       coroutine.frame = new Frame(coroutine.frame, null, functionIndex, resultCount);
       Object result = builtin.body.execute(new Call(interpreter, coroutine));
-      if (result != YIELD) {
+      if (!YIELD.equals(result)) {
         finishBuiltin(coroutine, result);
       }
     } else {

@@ -1,6 +1,7 @@
 package io.rejoindb.lua.runtime;
 
 import static io.rejoindb.lua.value.Values.NIL;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.lua.compiler.Instruction;
 import io.rejoindb.lua.value.LuaError;
@@ -73,6 +74,15 @@ public final class Interpreter {
   /** Returns what a library keeps for this run. {@code factory} creates it on first use. */
   public <T> T getState(Class<T> type, Supplier<T> factory) {
     return type.cast(states.computeIfAbsent(type, _ -> factory.get()));
+  }
+
+  /** Returns what {@link #setState} has set. */
+  public <T> T getState(Class<T> type) {
+    return type.cast(requireNonNull(states.get(type)));
+  }
+
+  public <T> void setState(Class<T> type, T state) {
+    states.put(type, state);
   }
 
   /** Makes {@code value}, which Java code holds for the whole run, count as reachable. */

@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
  * String} with one character for each byte (ISO 8859-1), or a {@link Reference}. It is never null.
  */
 public final class Values {
-  public static final Object NIL = new Constant("nil");
+  public static final Constant NIL = Constant.NIL;
 
   /** The value of {@code cjson.null}. */
-  public static final Object NULL_USERDATA = new Constant("userdata");
+  public static final Constant NULL_USERDATA = Constant.NULL_USERDATA;
 
   private Values() {}
 
@@ -20,16 +20,14 @@ public final class Values {
     String getTypeName();
   }
 
-  private static final class Constant implements Reference {
-    private final String typeName;
-
-    Constant(String typeName) {
-      this.typeName = typeName;
-    }
+  /** The values whose type has no other. */
+  public enum Constant implements Reference {
+    NIL,
+    NULL_USERDATA;
 
     @Override
     public String getTypeName() {
-      return typeName;
+      return this == NIL ? "nil" : "userdata";
     }
   }
 

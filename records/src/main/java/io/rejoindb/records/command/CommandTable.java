@@ -3,6 +3,7 @@ package io.rejoindb.records.command;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.script.EvalCommands;
 import io.rejoindb.records.type.registry.ValueTypes;
 
 /** The handlers of all data commands. */
@@ -27,6 +28,7 @@ public final class CommandTable {
     ScanCommands.addHandlers(handlers);
     RecordCommands.addHandlers(handlers);
     new TransactionCommands(handlers).addHandlers();
+    new EvalCommands(handlers).addHandlers();
     new BatchCommands(handlers).addHandlers();
     new CoverageCommands(handlers).addHandlers();
     return handlers;

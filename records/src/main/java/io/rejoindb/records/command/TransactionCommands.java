@@ -1,5 +1,7 @@
 package io.rejoindb.records.command;
 
+import io.rejoindb.commands.spec.ScriptSyntax;
+
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.spec.TransactionSyntax;
@@ -49,7 +51,7 @@ final class TransactionCommands {
     }
     List<Reply> replies = new ArrayList<>(clauses.steps().size());
     try {
-      clauses.steps().forEach(step -> replies.add(executeNested(keyspace, step)));
+      clauses.steps().forEach(step -> replies.add(checkSuccess(executeNested(keyspace, step))));
     } catch (CommandException failure) {
       throw new CommandException(
           "TXNABORT the command at index " + replies.size() + " failed: " + failure.getMessage());
@@ -57,8 +59,19 @@ final class TransactionCommands {
     return Reply.array(Replies.ofBoolean(true), Reply.array(replies));
   }
 
+  /** A script returns its error instead of throwing it, and keeps its effects. */
+  private static Reply checkSuccess(Reply reply) {
+    if (reply instanceof Reply.SimpleError(String message)) {
+      throw new CommandException(message);
+    }
+    return reply;
+  }
+
   private Reply executeOnce(KeyspaceWriter keyspace, Arguments arguments) {
     Invocation nested = TransactionSyntax.parseOnce(arguments);
+    if (nested.spec().equals(CommandSpecs.TXN)) {
+      ScriptSyntax.checkStepsAreResolved(nested.words());
+    }
     return TokenRunner.runOnce(
         keyspace,
         arguments.getBytes(TransactionSyntax.TOKEN_INDEX),

@@ -179,6 +179,25 @@ public class KeyspaceReader {
     }
   }
 
+  /** Like {@link #runWithoutStreaming}, for a reply that the caller converts and then drops. */
+  public final Reply runForTemporaryReply(Supplier<Reply> command) {
+    long startReplyBytes = getReplyBytes();
+    Reply reply = runWithoutStreaming(command);
+    countReplyBytes(startReplyBytes);
+    return reply;
+  }
+
+  /**
+   * Reserves {@code byteCount} beyond what the request holds, until its reply is finished.
+   *
+   * @throws MemoryShortageException if the memory is not available now
+   */
+  public final void reserveMemory(long byteCount) {
+    if (resources != null) {
+      resources.reserveBytes(byteCount);
+    }
+  }
+
   public final AgreedTime getTime() {
     return time.getTime();
   }

@@ -35,7 +35,7 @@ public final class RecordLimits {
 
   public static void checkReadBytes(long bytes, long limitBytes) {
     if (bytes > limitBytes) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the request reads more than "
               + limitBytes
               + " bytes; use SCAN, HSCAN or fewer keys");
@@ -43,6 +43,7 @@ public final class RecordLimits {
   }
 
   public static CommandException createWriteLimitError() {
-    return new CommandException("ERR the request writes more than " + MAX_WRITTEN_BYTES + " bytes");
+    return CommandException.ofRequestLimit(
+        "ERR the request writes more than " + MAX_WRITTEN_BYTES + " bytes");
   }
 }

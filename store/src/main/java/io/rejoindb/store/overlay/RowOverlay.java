@@ -80,6 +80,11 @@ public final class RowOverlay implements RowReader {
   }
 
   @Override
+  public long getWorkBytes() {
+    return store.getWorkBytes();
+  }
+
+  @Override
   public void countWork(long byteCount) {
     store.countWork(byteCount);
   }

@@ -36,6 +36,7 @@ public final class MeteredRows implements RowReader {
     this.mustStop = mustStop;
   }
 
+  @Override
   public long getWorkBytes() {
     return workBytes;
   }
