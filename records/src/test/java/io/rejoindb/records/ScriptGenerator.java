@@ -52,7 +52,7 @@ final class ScriptGenerator {
           digits: 1$digit ¦ 9$digit$digit ¦ 4$digit$digit$digit$digit ¦ 7
           arithmetic: + ¦ - ¦ * ¦ + ¦ *
           operator: + ¦ - ¦ * ¦ == ¦ ~= ¦ < ¦ <= ¦ > ¦ >= ¦ and ¦ or ¦ and ¦ or ¦ ..
-          piece: a ¦ b ¦ ab ¦ A ¦ 1 ¦ 23 ¦ . ¦ , ¦ ( ¦ ) ¦ - ¦ % ¦ \\n ¦ \\32 ¦ \\255 ¦ \\t ¦ \\" ¦ / ¦ ] ¦ _ ¦ \\\\
+          piece: a ¦ b ¦ ab ¦ A ¦ 1 ¦ 23 ¦ . ¦ , ¦ ( ¦ ) ¦ - ¦ % ¦ \\n ¦ \\032 ¦ \\255 ¦ \\t ¦ \\" ¦ / ¦ ] ¦ _ ¦ \\\\
           text: $piece ¦ $piece$text ¦ $piece$piece$text ¦ $piece$piece$piece$text
           string: '$text' ¦ "$text" ¦ '' ¦ '$digits' ¦ [==[x]]y]==] ¦ $numeral ¦ ('$text' .. $number)
           numeral: '1' ¦ ' 0x1F ' ¦ '1e2' ¦ '1e' ¦ '-.5' ¦ '5.' ¦ '0x' ¦ '1 2' ¦ 'z' ¦ '0010' ¦ '123456789012345678' ¦ '+3' ¦ '1e999'
@@ -67,7 +67,7 @@ final class ScriptGenerator {
           class: a ¦ b ¦ . ¦ %a ¦ %d ¦ %s ¦ %w ¦ %W ¦ %p ¦ %u ¦ %c ¦ %x ¦ %. ¦ %% ¦ [ab] ¦ [^a-c%d] ¦ []-] ¦ [%]_] ¦ ,
           item: $class ¦ $class* ¦ $class+ ¦ $class- ¦ $class? ¦ ($class+) ¦ ($class*$class) ¦ () ¦ %b() ¦ %f[%w] ¦ (.)%1 ¦ $class ¦ $class+
           pattern: '$item' ¦ '$item$item' ¦ '^$item$item' ¦ '$item$item$dollar' ¦ '$item$item$item' ¦ '' ¦ '$text'
-          flags:  ¦  ¦ - ¦ 0 ¦ + ¦ # ¦ \\32 ¦ -+ ¦ 0+
+          flags:  ¦  ¦ - ¦ 0 ¦ + ¦ # ¦ \\032 ¦ -+ ¦ 0+
           size:  ¦ 8 ¦ .0 ¦ .3 ¦ 12.5 ¦ .14 ¦ .20
           json: $digits ¦ -0.5e2 ¦ true ¦ null ¦ "a\\\\n\\\\u00e9\\\\ud83d\\\\ude00" ¦ "$text" ¦ [] ¦ {} ¦ [$json, $json] ¦ {"k": $json, "l":$json} ¦ [$json $piece] ¦ {$json} ¦ "\\\\ud83d" ¦ 0x1 ¦ -
           field: b ¦ B ¦ h ¦ H ¦ i ¦ I ¦ l ¦ i3 ¦ I5 ¦ d ¦ f ¦ xb

@@ -115,9 +115,8 @@ final class TestConnection implements RecordPipeline.Listener, AutoCloseable {
 
   static Request createRequest(byte[]... words) {
     CommandSpec command = requireNonNull(CommandSpecs.find(words[0]));
-    int keyIndex = command.getKeyPositions().first();
-    return Request.of(
-        command, words, keyIndex == 0 ? Request.NO_SLOT : HashSlots.computeSlot(words[keyIndex]));
+    byte[] key = command.validate(words) == null ? command.findFirstKey(words) : words[1];
+    return Request.of(command, words, key == null ? Request.NO_SLOT : HashSlots.computeSlot(key));
   }
 
   /** Returns {@code reply} as a client decodes it. */

@@ -1,9 +1,11 @@
 package io.rejoindb.acceptance.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.commands.script.Script;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
@@ -67,6 +69,44 @@ class GatewayCommandsTest {
         .containsExactly("2501", "OK", "0", "nil", "RESET", "3");
     assertThat(client.call("FLUSHALL")).isEqualTo("OK");
     assertThat(outside.listKeys("*")).containsExactlyInAnyOrder("a", "{jobs}x");
+  }
+
+  @Test
+  void scriptsRunInPipelinesTransactionsAndNamespaces() throws Exception {
+    LocalCluster cluster = startCluster();
+    TextConnection outside = connect(cluster.startGateway());
+    TextConnection client = connect(cluster.startGateway("--namespace", "jobs"));
+    String script = "return{KEYS[1],redis.call('incr',KEYS[1]..ARGV[1])}";
+    String digest = Script.computeDigest(script.getBytes(UTF_8));
+    String call = "EVALSHA " + digest + " 1 {a} b";
+
+    for (TextConnection each : List.of(outside, client)) {
+      assertThat(each.sendPipeline(call, "RJ.ONCE {a} token " + call))
+          .allMatch(reply -> reply.startsWith("NOSCRIPT"));
+      assertThat(
+              each.sendPipeline(
+                  "MULTI", call, "SCRIPT LOAD " + script, call, "EVAL return(7) 0", "EXEC"))
+          .endsWith("[NOSCRIPT No matching script., " + digest + ", [{a}, 1], 7]");
+      assertThat(
+              each.sendPipeline(
+                  call,
+                  "RJ.ONCE {a} t" + each.hashCode() + " RJ.TXN {a} DO 5 " + call,
+                  "EVAL_RO return(8) 0",
+                  "GET {a}b"))
+          .containsExactly("[{a}, 2]", "[1, [[{a}, 3]]]", "8", "3");
+      assertThat(each.sendPipeline("SCRIPT EXISTS " + digest, "SCRIPT FLUSH", call))
+          .containsExactly("[1]", "OK", "NOSCRIPT No matching script.");
+    }
+    assertThat(outside.call("GET {jobs}:0:{a}b")).isEqualTo("3");
+    assertThat(outside.call("EVAL " + script + " 2 a b c")).startsWith("CROSSSLOT");
+    assertThat(outside.call("EVAL " + script + " 1 a b")).contains("the same slot");
+    assertThat(
+            client.call(
+                "EVAL redis.call('select',2)redis.call('rpush','l',1)return(redis.call('lmpop',1,'l','left')) 0"))
+        .isEqualTo("[l, [1]]");
+    assertThat(client.sendPipeline("EVAL redis.call('incr','n')while(1)do\tend 0", "GET n"))
+        .containsExactly(
+            "ERR the script exceeds the limit on execution time; it has changed nothing", "nil");
   }
 
   private static void checkStandaloneHandshake(TextConnection client) throws IOException {

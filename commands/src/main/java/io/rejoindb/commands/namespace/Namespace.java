@@ -1,13 +1,12 @@
 package io.rejoindb.commands.namespace;
 
-import io.rejoindb.commands.spec.ScriptSyntax;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;

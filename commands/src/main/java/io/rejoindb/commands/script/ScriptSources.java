@@ -1,11 +1,10 @@
 package io.rejoindb.commands.script;
 
-import io.rejoindb.commands.spec.ScriptSyntax;
-
 import static io.rejoindb.commands.syntax.Arguments.startsWith;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
@@ -30,8 +29,7 @@ public final class ScriptSources {
    * Stands for an unknown script, so that the error follows any redirection, and fails no MULTI.
    */
   private static final byte[] MISSING_SOURCE =
-      ("return redis.error_reply('" + ScriptSyntax.NO_SCRIPT_MESSAGE + "')")
-          .getBytes(US_ASCII);
+      ("return redis.error_reply('" + ScriptSyntax.NO_SCRIPT_MESSAGE + "')").getBytes(US_ASCII);
 
   private final long maxBytes;
 

@@ -1,9 +1,8 @@
 package io.rejoindb.commands.spec;
 
 import io.rejoindb.commands.syntax.Arguments;
-import java.util.function.UnaryOperator;
-
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The commands that run Lua scripts. {@code SCRIPT} is a local command. */
 final class ScriptSpecs {
@@ -21,8 +20,10 @@ final class ScriptSpecs {
 
   private static void addScriptCommands(
       SpecGroup group, String name, UnaryOperator<CommandSpec.Builder> keySetter) {
-    UnaryOperator<CommandSpec.Builder> completer = builder -> keySetter.apply(builder).addFlags(CommandFlag.RUNS_SCRIPT);
-    completer.apply(group.addWrite(name, -3))
+    UnaryOperator<CommandSpec.Builder> completer =
+        builder -> keySetter.apply(builder).addFlags(CommandFlag.RUNS_SCRIPT);
+    completer
+        .apply(group.addWrite(name, -3))
         .setReadOnlyVariant(completer.apply(CommandSpec.createBuilder(name, GROUP, -3)).build());
     var _ = completer.apply(group.addRead(name + "_ro", -3));
   }
@@ -31,6 +32,7 @@ final class ScriptSpecs {
     int keyCount = ScriptSyntax.parseKeyCount(arguments.getBytes(2), arguments);
     return keyCount == 0
         ? ArgumentPositions.NONE
-        : ArgumentPositions.between(ScriptSyntax.FIRST_KEY_INDEX, ScriptSyntax.FIRST_KEY_INDEX + keyCount - 1);
+        : ArgumentPositions.between(
+            ScriptSyntax.FIRST_KEY_INDEX, ScriptSyntax.FIRST_KEY_INDEX + keyCount - 1);
   }
 }

@@ -1,10 +1,10 @@
 package io.rejoindb.commands.spec;
 
 import io.rejoindb.commands.syntax.Arguments;
-import java.util.ArrayList;
 import io.rejoindb.commands.syntax.CommandException;
-import java.util.List;
 import io.rejoindb.commands.syntax.Numbers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 
 /** The rules for the words of {@code EVAL script count [key...] [argument...]}. */
@@ -14,12 +14,15 @@ public final class ScriptSyntax {
 
   private ScriptSyntax() {}
 
-  /** Returns the number in {@code countWord}, which {@code arguments} must have as many keys for. */
+  /**
+   * Returns the number in {@code countWord}, which {@code arguments} must have as many keys for.
+   */
   public static int parseKeyCount(byte[] countWord, Arguments arguments) {
     long keyCount = Numbers.requireLong(countWord);
     if (keyCount < 0 || keyCount > arguments.getCount() - FIRST_KEY_INDEX) {
       throw new CommandException(
-          "ERR Number of keys can't be " + (keyCount < 0 ? "negative" : "greater than number of args"));
+          "ERR Number of keys can't be "
+              + (keyCount < 0 ? "negative" : "greater than number of args"));
     }
     return (int) keyCount;
   }
@@ -55,5 +58,4 @@ public final class ScriptSyntax {
     }
     return false;
   }
-
 }

@@ -6,7 +6,6 @@ import io.rejoindb.resp.HashSlots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

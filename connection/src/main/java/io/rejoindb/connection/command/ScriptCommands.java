@@ -1,9 +1,7 @@
 package io.rejoindb.connection.command;
 
-import io.rejoindb.commands.spec.ScriptSyntax;
-
 import io.rejoindb.commands.script.ScriptSources;
-import io.rejoindb.commands.spec.TransactionSyntax;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.session.Exchange;

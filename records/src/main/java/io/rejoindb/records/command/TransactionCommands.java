@@ -1,9 +1,8 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.commands.spec.ScriptSyntax;
-
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;

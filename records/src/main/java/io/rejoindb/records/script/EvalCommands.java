@@ -1,15 +1,12 @@
 package io.rejoindb.records.script;
 
-import io.rejoindb.commands.spec.ScriptSyntax;
-
 import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.script.Script;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
-import io.rejoindb.commands.spec.TransactionSyntax;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.handler.CommandHandlers;
@@ -69,5 +66,4 @@ public final class EvalCommands {
     return new ScriptRun(keyspace, caller, randomSeed)
         .execute(script, words.subList(0, keyCount), words.subList(keyCount, words.size()));
   }
-
 }

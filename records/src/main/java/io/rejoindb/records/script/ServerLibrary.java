@@ -117,12 +117,21 @@ final class ServerLibrary {
       return new LuaTable(call.getMeter()).put("ok", text);
     }
     call.getMeter().countString(2L * text.length());
-    int endIndex = text.length();
-    while (endIndex > 0 && "\r\n".indexOf(text.charAt(endIndex - 1)) >= 0) {
+    String message = text.substring(text.startsWith("-") ? 1 : 0);
+    int codeLength = message.indexOf(' ') + 1;
+    if (codeLength == 0) {
+      return createErrorTable(call, "ERR " + message);
+    }
+    int startIndex = codeLength;
+    int endIndex = message.length();
+    while (startIndex < endIndex && "\r\n".indexOf(message.charAt(startIndex)) >= 0) {
+      startIndex++;
+    }
+    while (startIndex < endIndex && "\r\n".indexOf(message.charAt(endIndex - 1)) >= 0) {
       endIndex--;
     }
-    String message = text.substring(text.startsWith("-") ? 1 : 0, endIndex);
-    return createErrorTable(call, message.contains(" ") ? message : "ERR " + message);
+    return createErrorTable(
+        call, message.substring(0, codeLength) + message.substring(startIndex, endIndex));
   }
 
   private static Object computeDigest(Call call) {

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.client;
 import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.model.ScriptModel;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -57,6 +58,7 @@ final class CommandGenerator {
   private final SeededRandom random;
   private final EventLoop loop;
   private final @Nullable CollectionCommands collections;
+  private final boolean hasScripts;
   private final int maxValueBytes;
   private final List<List<String>> readTemplates;
   private final List<List<String>> writeTemplates;
@@ -68,6 +70,7 @@ final class CommandGenerator {
     collections = plan.hasCollections() ? new CollectionCommands(random) : null;
     this.random = random;
     this.loop = loop;
+    hasScripts = plan.hasScripts();
     maxValueBytes = plan.valueSize().getMaxBytes();
     readTemplates = drawMix(random, READ_TEMPLATES);
     writeTemplates = drawMix(random, WRITE_TEMPLATES);
@@ -80,6 +83,21 @@ final class CommandGenerator {
   }
 
   List<String> drawWrite(String partition) {
+    return hasScripts && random.nextBoolean() ? drawScript(partition) : drawPlainWrite(partition);
+  }
+
+  /** A long loop moves the script from the write executor's loop to a fork. */
+  private List<String> drawScript(String partition) {
+    return ScriptModel.createCommand(
+        partition,
+        random.drawChance(0.8)
+            ? ScriptModel.Ending.RESULT
+            : random.drawElement(List.of(ScriptModel.Ending.values())),
+        random.drawChance(0.02) ? 100_000 : random.nextInt(200),
+        Stream.generate(() -> drawPlainWrite(partition)).limit(random.nextInt(1, 4)).toList());
+  }
+
+  private List<String> drawPlainWrite(String partition) {
     return collections != null && random.drawChance(COLLECTION_SHARE)
         ? collections.drawCommand(partition, true)
         : expandTemplate(random.drawElement(writeTemplates), partition);

@@ -31,7 +31,8 @@ public record WorkloadPlan(
     GroupFormat initialFormat,
     ServingSettings serving,
     boolean retriesTokens,
-    boolean hasCollections) {
+    boolean hasCollections,
+    boolean hasScripts) {
 
   /** The largest values of a seed. Most of its values are still short. */
   public enum ValueSize {
@@ -72,6 +73,7 @@ public record WorkloadPlan(
             : GroupFormat.LATEST,
         drawServingSettings(random, valueSize),
         true,
+        false,
         false);
   }
 
@@ -90,7 +92,8 @@ public record WorkloadPlan(
         GroupFormat.LATEST,
         serving,
         false,
-        hasCollections);
+        hasCollections,
+        hasScripts);
   }
 
   /** Returns a plan in which most commands are on lists, sets and sorted sets. */
@@ -105,6 +108,23 @@ public record WorkloadPlan(
         GroupFormat.LATEST,
         serving,
         retriesTokens,
+        true,
+        hasScripts);
+  }
+
+  /** Returns a plan in which half of the writes are scripts. */
+  public WorkloadPlan withScripts() {
+    return new WorkloadPlan(
+        burstInterval,
+        clientCount,
+        maxPipelineLength,
+        maxOperationCount,
+        partitionCount,
+        valueSize,
+        initialFormat,
+        serving,
+        retriesTokens,
+        hasCollections,
         true);
   }
 

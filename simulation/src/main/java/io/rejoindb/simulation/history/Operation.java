@@ -2,6 +2,7 @@ package io.rejoindb.simulation.history;
 
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.model.ModelState;
+import io.rejoindb.simulation.model.ScriptModel;
 import io.rejoindb.simulation.serving.GroupLinks;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,8 @@ public final class Operation {
     this.watches = watches;
     List<String> partitions =
         content.commands.stream()
-            .map(words -> words.size() == 1 ? "" : ModelState.getPartition(words.get(1)))
+            .map(words ->
+                words.size() == 1 ? "" : ModelState.getPartition(ScriptModel.getFirstKey(words)))
             .sorted()
             .toList();
     partition = partitions.getFirst();

@@ -43,6 +43,9 @@ public final class ModelExecution {
       if (name.startsWith("RJ.")) {
         return RecordModel.executeCommand(this, name, words);
       }
+      if (name.equals("EVAL")) {
+        return ScriptModel.executeScript(this, words);
+      }
       if (KeyModel.NAMES.contains(name)) {
         return KeyModel.executeCommand(this, name, words);
       }

@@ -60,7 +60,7 @@ final class MoveRun {
     this.scope = scope;
     random = environment.random().fork();
     RunProfile loadProfile = random.drawChance(0.7) ? RunProfile.HEAVY_LOAD : RunProfile.LIGHT_LOAD;
-    plan = RunPlan.draw(random, profile == RunProfile.COLLECTIONS ? profile : loadProfile);
+    plan = RunPlan.draw(random, profile.selectsCommands() ? profile : loadProfile);
     losesEntries = random.drawChance(0.4);
     losesReturningSlots = losesEntries && random.drawChance(0.4);
     aimProbability = random.drawElement(List.of(0.0, 0.05, 0.3));

@@ -21,6 +21,7 @@ record RunPlan(Group.Shape shape, HostSettings settings, FaultMix faults, Worklo
   static RunPlan draw(SeededRandom random, RunProfile profile) {
     WorkloadPlan workload = WorkloadPlan.draw(random, profile != RunProfile.LIGHT_LOAD);
     workload = profile == RunProfile.COLLECTIONS ? workload.withCollections() : workload;
+    workload = profile == RunProfile.SCRIPTS ? workload.withScripts() : workload;
     HostSettings settings = drawSettings(random, workload.valueSize().getMaxBytes());
     if (profile == RunProfile.LEADER_CHANGES) {
       return new RunPlan(

@@ -21,6 +21,9 @@ public enum RunProfile {
   /** Heavy load on lists, sets and sorted sets. Every third seed has moves and backups. */
   COLLECTIONS,
 
+  /** Heavy load with Lua scripts. Every third seed has moves and backups. */
+  SCRIPTS,
+
   /** Groups between which slots move, behind a gateway. No seed selects it by itself. */
   GATEWAY;
 
@@ -28,6 +31,11 @@ public enum RunProfile {
   private static final List<RunProfile> CYCLE =
       List.of(
           LIGHT_LOAD, HEAVY_LOAD, LIGHT_LOAD, HEAVY_LOAD, LEADER_CHANGES, LIGHT_LOAD, SLOT_MOVES);
+
+  /** Returns whether the profile is that of a family of commands, under any faults. */
+  boolean selectsCommands() {
+    return this == COLLECTIONS || this == SCRIPTS;
+  }
 
   public static RunProfile ofSeed(long seed) {
     RunProfile profile = CYCLE.get(Math.floorMod(seed, CYCLE.size()));

@@ -62,7 +62,7 @@ public final class SeededRun {
     Environment environment = Environment.create(seed, output);
     environment.loop().setMaxEventCount(MAX_EVENT_COUNT);
     boolean hasBackups =
-        profile == RunProfile.BACKUPS || (profile == RunProfile.COLLECTIONS && seed % 3 == 0);
+        profile == RunProfile.BACKUPS || (profile.selectsCommands() && seed % 3 == 0);
     if (profile == RunProfile.SLOT_MOVES || hasBackups) {
       MoveRun run = new MoveRun(environment, profile, scope, hasBackups);
       return RunResult.capture(seed, environment, run::execute);

@@ -27,6 +27,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: lists, sets and sorted sets under all faults. */
   static final String COLLECTIONS = "collections";
 
+  /** In place of a scenario's name: Lua scripts under all faults. */
+  static final String SCRIPTS = "scripts";
+
   /** In place of a scenario's name: a gateway in front of such groups. */
   static final String GATEWAY = "gateway";
 
@@ -46,6 +49,7 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
           case BACKUPS -> SeededRun.run(seed, RunProfile.BACKUPS, output, Checkers.Scope.OUTCOMES);
           case COLLECTIONS ->
               SeededRun.run(seed, RunProfile.COLLECTIONS, output, Checkers.Scope.OUTCOMES);
+          case SCRIPTS -> SeededRun.run(seed, RunProfile.SCRIPTS, output, Checkers.Scope.OUTCOMES);
           case GATEWAY -> SeededRun.run(seed, RunProfile.GATEWAY, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
         };
