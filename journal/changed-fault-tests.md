@@ -373,7 +373,7 @@ polls the probe itself. The report now allows 0.5 s for that. This has had no se
 
 ## Restored checks
 
-These answer the weaknesses that the second readings found. Seeds 0 to 23,999 pass with them.
+These answer the weaknesses that the second readings found.
 
 | Check | Now |
 | --- | --- |
@@ -402,3 +402,13 @@ These await a second reader. [client-profiles](client-profiles.md#second-decisio
 | --- | --- |
 | `PipelineOrderTest`: redis-py and ioredis | The two expected failures pass, with a malformed reply and no stored key as the result. The tests in which a write succeeded after a pause or after three stopped calls asserted the hole, and now expect the abort. |
 | `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn`: ioredis | Weaker on availability: a caller may see one abort for each slot move. The counters must stay exact, so an aborted write must be unapplied. |
+
+## Three of 76,000 new seeds
+
+Seeds 24,000 to 99,999 of fe99ff15 failed three times. Each was a gap in the simulator against a statement of the manual, and each seed passes after its change.
+
+| Seed | What happened | Change |
+| --- | --- | --- |
+| 77048 | A leader's monotonic clock jumped by less than the election timeout, so a write was logged later than it was acknowledged, and a restore to a time 22 ms after it omitted it. That is a [stated limit](../docs/clocks.md#limits). | `RestoresAreExact` allows that leader's undetectable error, as the two checks of expiry do. |
+| 94113 | A recovery awaited a declaration at the process of an abandoned replacement, which only the best log named. | The operator sends it to every process with a seat in that log, as `declare-lost` does. |
+| 97719 | A slot returned between two queued commands of one transaction, and the connection [closed](../docs/commands.md#pipelines). The check saw a transaction as one operation. | It excuses a close after a transaction with several redirections to another group, if this group owns the slot. |

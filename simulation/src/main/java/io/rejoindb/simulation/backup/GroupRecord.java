@@ -27,9 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What one group has committed and acknowledged, and when by the correct clock. */
 final class GroupRecord implements Observer {
-  /** {@code ownership} is that of the leader's store at the time. */
+  /**
+   * @param clockErrorMillis by how much the leader's monotonic clock may have misled the group's
+   * @param ownership that of the leader's store at the time
+   */
   record Acknowledgement(
-      long timeMillis, HistoryId historyId, LogIndex index, SlotOwnership ownership) {}
+      long timeMillis,
+      long clockErrorMillis,
+      HistoryId historyId,
+      LogIndex index,
+      SlotOwnership ownership) {}
 
   private record ServingStart(long timeMillis, HistoryId historyId) {}
 
@@ -70,7 +77,9 @@ final class GroupRecord implements Observer {
   }
 
   List<Acknowledgement> listAcknowledgements(long beforeMillis) {
-    return acknowledgements.stream().filter(each -> each.timeMillis < beforeMillis).toList();
+    return acknowledgements.stream()
+        .filter(each -> each.timeMillis + each.clockErrorMillis < beforeMillis)
+        .toList();
   }
 
   /** Returns whether a leader of {@code historyId} began to serve between the two times. */
@@ -113,6 +122,7 @@ final class GroupRecord implements Observer {
     acknowledgements.add(
         new Acknowledgement(
             ProcessClocks.getCorrectMillis(loop),
+            Math.ceilDiv(core.getProcess().getClocks().getUndetectableError(), MILLISECOND),
             write.getHistoryId(),
             position.index(),
             OwnershipRows.readOwnership(

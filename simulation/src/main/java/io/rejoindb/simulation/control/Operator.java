@@ -23,9 +23,11 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.CommittedLog;
 import io.rejoindb.simulation.invariant.FaultBound;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -51,7 +53,10 @@ public final class Operator {
     this.committedLog = committedLog;
   }
 
-  /** Sends a declaration to the responsive members that satisfy {@code reaches}. */
+  /**
+   * Sends a declaration to the responsive members that satisfy {@code reaches}, and to the process
+   * of an abandoned replacement, which the log may still name.
+   */
   public void declareLost(Member lost, Predicate<Member> reaches) {
     Seat seat =
         findMostUpToDateCore()
@@ -64,7 +69,13 @@ public final class Operator {
     }
     LossDeclaration declaration = new LossDeclaration(lost.name(), seat.generation());
     faultBound.recordDeclaration(lost, declaration);
-    for (Member member : scheduler.listMembers()) {
+    Set<Member> recipients = new LinkedHashSet<>(scheduler.listMembers());
+    listDataCores().stream()
+        .filter(core -> hasSeatInLog(core, findMostUpToDateCore().orElseThrow()))
+        .map(core -> core.getProcess().getMember())
+        .filter(member -> !member.isOfOtherGroup())
+        .forEach(recipients::add);
+    for (Member member : recipients) {
       CoreHost core = scheduler.findResponsiveCore(member);
       if (core != null && reaches.test(member)) {
         sendRequest(core, "declare-lost " + lost, replica -> replica.declareLost(declaration));

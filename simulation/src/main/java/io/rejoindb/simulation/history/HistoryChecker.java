@@ -104,6 +104,12 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
     busyConnections.remove(connection);
   }
 
+  /** Returns whether this group has committed the ownership of the keys of {@code operation}. */
+  public boolean ownsSlotOf(Operation operation) {
+    int slot = ModelState.computeSlot(operation.keyPartition);
+    return paths.values().stream().anyMatch(path -> path.getLastStep().ownership.ownsSlot(slot));
+  }
+
   public ModelState getCommittedState(HistoryId historyId) {
     return getPath(historyId).getLastStep().getState();
   }

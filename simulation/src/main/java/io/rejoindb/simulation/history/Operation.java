@@ -125,8 +125,7 @@ public final class Operation {
   }
 
   boolean isRedirectedToGroup() {
-    return reply instanceof Reply.SimpleError error
-        && error.message().contains(GroupLinks.OTHER_GROUP_ADDRESS.host());
+    return GroupLinks.isRedirectionToOtherGroup(reply);
   }
 
   /** Returns the first word of the reply, or an empty string unless that is an error. */
