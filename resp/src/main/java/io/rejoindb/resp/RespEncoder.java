@@ -79,6 +79,14 @@ public final class RespEncoder {
       int paddingBitCount = Long.SIZE - Byte.SIZE - bitCount;
       out.writeLong(header << paddingBitCount);
       out.writerIndex(out.writerIndex() - paddingBitCount / Byte.SIZE);
+    } else if (value >= 0) {
+      writeHeader(out, type, value / 10_000);
+      int digits = 0;
+      for (int rest = (int) (value % 10_000), shift = 0; shift < Integer.SIZE; rest /= 10) {
+        digits |= ('0' + rest % 10) << shift;
+        shift += Byte.SIZE;
+      }
+      out.writerIndex(out.writerIndex() - Short.BYTES).writeInt(digits).writeShort(CRLF);
     } else {
       out.writeByte(type);
       out.writeCharSequence(Long.toString(value), US_ASCII);

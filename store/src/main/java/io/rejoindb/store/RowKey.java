@@ -1,6 +1,9 @@
 package io.rejoindb.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
@@ -8,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The key of a row. Keys are ordered as unsigned bytes. The array must not be modified. */
 public record RowKey(byte[] bytes) implements Comparable<RowKey> {
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   /** Returns the key that is the whole content of {@code buffer}. */
   @SuppressWarnings("ByteBufferBackingArray") // Callers allocate a buffer of the exact size.
   public static RowKey of(ByteBuffer buffer) {
@@ -36,7 +42,21 @@ public record RowKey(byte[] bytes) implements Comparable<RowKey> {
 
   @Override
   public int hashCode() {
-    return computeHash(bytes);
+    long hash = bytes.length;
+    int index = 0;
+    for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
+      hash = mixHash(hash, (long) LONG.get(bytes, index));
+    }
+    long rest = 0;
+    for (; index < bytes.length; index++) {
+      rest = rest << Byte.SIZE | (bytes[index] & 0xff);
+    }
+    return (int) mixHash(mixHash(hash, rest), 0);
+  }
+
+  private static long mixHash(long hash, long word) {
+    long product = (hash ^ word) * 0x9e37_79b9_7f4a_7c15L;
+    return product ^ (product >>> Integer.SIZE);
   }
 
   @Override

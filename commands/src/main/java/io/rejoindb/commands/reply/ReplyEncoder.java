@@ -94,7 +94,9 @@ public final class ReplyEncoder {
         }
       }
     } finally {
-      aggregates.forEach(aggregate -> aggregate.source.suspend());
+      if (!aggregates.isEmpty()) {
+        aggregates.forEach(aggregate -> aggregate.source.suspend());
+      }
     }
   }
 
@@ -122,6 +124,7 @@ public final class ReplyEncoder {
         RespEncoder.writeArrayHeader(out, elements.size());
         beginElements(elements);
       }
+      case Reply.EncodedMap map when map.length() <= contentRoom -> map.encode(out, version);
       case Reply.EncodedMap map -> {
         RespEncoder.writeMapHeader(out, map.pairCount(), version);
         beginBytes(map.elements(), 0, map.length(), false);

@@ -3,6 +3,7 @@ package io.rejoindb.commands.spec;
 import io.rejoindb.commands.syntax.Numbers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Where the keys, or the values, are among the words of a command. The first three components are
@@ -37,11 +38,15 @@ public record ArgumentPositions(int first, int last, int step, int countIndex) {
   /** Returns the words at these positions. {@code words} must have a valid arity. */
   List<byte[]> selectWords(byte[][] words) {
     List<byte[]> selected = new ArrayList<>();
+    visitWords(words, selected::add);
+    return selected;
+  }
+
+  void visitWords(byte[][] words, Consumer<byte[]> visitor) {
     int lastIndex = findLastIndex(words);
     for (int index = first; index <= lastIndex; index = getNextIndex(index)) {
-      selected.add(words[index]);
+      visitor.accept(words[index]);
     }
-    return selected;
   }
 
   /** Returns -1 if there is no position. An invalid count is left for the handler to report. */

@@ -8,6 +8,7 @@ import io.rejoindb.resp.Reply;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +148,11 @@ public final class CommandSpec {
   /** Returns the keys at {@link #getKeyPositions}, as {@code COMMAND GETKEYS} does. */
   public List<byte[]> listKeys(byte[][] words) {
     return locateKeys(words).selectWords(words);
+  }
+
+  /** Passes each of {@link #listKeys} to {@code visitor}. */
+  void visitKeys(byte[][] words, Consumer<byte[]> visitor) {
+    locateKeys(words).visitWords(words, visitor);
   }
 
   /** Returns null if the command has no key. */

@@ -1,21 +1,19 @@
 package io.rejoindb.commands.spec;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The specifications of all data commands by name, including those that are out of scope. */
 public final class CommandSpecs {
-  private static final int MAX_NAME_LENGTH = 32;
   private static final Map<String, CommandSpec> SPECS = createTable();
+  private static final CommandNameIndex NAME_INDEX = new CommandNameIndex(SPECS.values());
 
   public static final CommandSpec WATCH = get("watch");
   public static final CommandSpec SCAN = get("scan");
@@ -27,9 +25,7 @@ public final class CommandSpecs {
 
   /** Returns the command with {@code name} in any letter case, or null if there is none. */
   public static @Nullable CommandSpec find(byte[] name) {
-    return name.length > MAX_NAME_LENGTH
-        ? null
-        : SPECS.get(new String(name, ISO_8859_1).toLowerCase(Locale.ROOT));
+    return NAME_INDEX.findSpec(name);
   }
 
   /** Returns the command with {@code name} in lower case, which must exist. */

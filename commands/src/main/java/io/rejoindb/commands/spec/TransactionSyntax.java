@@ -70,7 +70,7 @@ public final class TransactionSyntax {
   private static int parseConditions(
       Arguments arguments, Consumer<byte[]> keyVisitor, List<ConditionClause> conditions) {
     int index = 2;
-    while (index < arguments.getCount() && arguments.getKeyword(index).equals("IF")) {
+    while (index < arguments.getCount() && arguments.isKeyword(index, "IF")) {
       byte[] key = arguments.getBytes(index + 1);
       Arguments.checkKeyLength(key);
       keyVisitor.accept(key);
@@ -128,7 +128,7 @@ public final class TransactionSyntax {
   private static void visitStepRanges(
       Arguments arguments, int startIndex, BiConsumer<Integer, Integer> visitor) {
     for (int index = startIndex; index < arguments.getCount(); ) {
-      if (!arguments.getKeyword(index).equals("DO")) {
+      if (!arguments.isKeyword(index, "DO")) {
         throw new CommandException(
             "ERR syntax error at '%s'; expected IF clauses, then DO clauses"
                 .formatted(arguments.getText(index)));
@@ -158,13 +158,12 @@ public final class TransactionSyntax {
               .formatted(arguments.getText(startIndex), arguments.commandName()));
     }
     ScriptSyntax.checkScriptIsResolved(spec.getName());
-    spec.listKeys(words).forEach(keyVisitor);
+    spec.visitKeys(words, keyVisitor);
     return new Invocation(spec, words);
   }
 
   static void checkSlot(Arguments arguments, byte[] key) {
-    if (!Arrays.equals(key, arguments.getKey())
-        && HashSlots.computeSlot(key) != HashSlots.computeSlot(arguments.getKey())) {
+    if (!HashSlots.haveSameSlot(key, arguments.getKey())) {
       throw new CommandException("CROSSSLOT Keys in request don't hash to the same slot");
     }
   }

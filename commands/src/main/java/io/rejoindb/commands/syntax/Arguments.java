@@ -44,6 +44,28 @@ public record Arguments(String commandName, byte[][] words) {
     return getText(index).toUpperCase(Locale.ROOT);
   }
 
+  /** Like a comparison with {@link #getKeyword}, without an allocation. */
+  public boolean isKeyword(int index, String keyword) {
+    return equalsIgnoreCase(getBytes(index), keyword);
+  }
+
+  /** Returns whether {@code word} is the ASCII string {@code text}, in any letter case. */
+  public static boolean equalsIgnoreCase(byte[] word, String text) {
+    if (word.length != text.length()) {
+      return false;
+    }
+    for (int index = 0; index < word.length; index++) {
+      if (convertToLowerCase(word[index]) != convertToLowerCase(text.charAt(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int convertToLowerCase(int character) {
+    return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character;
+  }
+
   public long getLong(int index) {
     return Numbers.requireLong(getBytes(index));
   }

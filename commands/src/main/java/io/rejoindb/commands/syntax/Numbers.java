@@ -16,14 +16,18 @@ public final class Numbers {
     if (text.length == 0 || text.length > MAX_LENGTH || (text[start] == '0' && text.length > 1)) {
       return null;
     }
-    if (text[start] < '0' || text[start] > '9') {
+    long negated = 0; // Long.MIN_VALUE has no positive counterpart.
+    for (int index = start; index < text.length; index++) {
+      int digit = text[index] - '0';
+      if (digit < 0 || digit > 9 || negated < (Long.MIN_VALUE + digit) / 10) {
+        return null;
+      }
+      negated = 10 * negated - digit;
+    }
+    if (start == 0 && negated == Long.MIN_VALUE) {
       return null;
     }
-    try {
-      return Long.parseLong(new String(text, ISO_8859_1));
-    } catch (NumberFormatException _) {
-      return null;
-    }
+    return start == 0 ? -negated : negated;
   }
 
   public static long requireLong(byte[] text) {

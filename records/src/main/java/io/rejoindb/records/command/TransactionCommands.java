@@ -14,6 +14,7 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** {@code RJ.TXN} and {@code RJ.ONCE}: the commands that run other commands. */
@@ -85,7 +86,7 @@ final class TransactionCommands {
 
   /** Covers the key and the command, but not the letter case of the command's name. */
   private static long computeFingerprint(byte[] key, Invocation nested) {
-    byte[][] words = nested.words().clone();
+    byte[][] words = Arrays.copyOf(nested.words(), nested.words().length);
     words[0] = key;
     return Fingerprints.compute(words) + nested.spec().getName().hashCode();
   }

@@ -368,10 +368,12 @@ public class KeyspaceReader {
     return hasPassed;
   }
 
-  private RowKey getRecordKey(byte[] key) {
-    return expectedRecordKey != null && RowKeys.isRecordOf(expectedRecordKey, key)
-        ? expectedRecordKey
-        : RowKeys.forRecord(key);
+  /** Returns the row of {@code key}. Consecutive calls tend to have the same key. */
+  public final RowKey getRecordKey(byte[] key) {
+    if (expectedRecordKey == null || !RowKeys.isRecordOf(expectedRecordKey, key)) {
+      expectedRecordKey = RowKeys.forRecord(key);
+    }
+    return expectedRecordKey;
   }
 
   private boolean hasPassed(long expiryTime) {

@@ -125,6 +125,12 @@ public final class RecordRows {
 
   public void putRecordRow(
       RowKey rowKey, @Nullable StoredRecord current, byte encoding, long expiryTime, byte[] body) {
+    putAllocatedRow(rowKey, current, encoding, expiryTime, StoredRecord.allocateRow(body));
+  }
+
+  /** Like {@link #putRecordRow}, for a {@code row} that has its body and room for its header. */
+  public void putAllocatedRow(
+      RowKey rowKey, @Nullable StoredRecord current, byte encoding, long expiryTime, byte[] row) {
     keyspace
         .getForks()
         .recordChange(
@@ -143,7 +149,7 @@ public final class RecordRows {
         current == null || current.rowKey().equals(rowKey),
         "a record replaces that of its own key",
         rowKey);
-    byte[] row = StoredRecord.encodeRow(encoding, version, expiryTime, body);
+    StoredRecord.writeHeader(row, encoding, version, expiryTime);
     keyspace.putRow(rowKey, row);
     reportChange(RecordListener.Cause.COMMAND, rowKey, current, row);
   }

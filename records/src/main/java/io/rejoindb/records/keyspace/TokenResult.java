@@ -49,7 +49,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
       throw new CommandException(
           "ERR the reply has more than " + MAX_ELEMENT_COUNT + " elements, the limit of RJ.ONCE");
     }
-    ByteBuf encoded = Unpooled.buffer(32);
+    ByteBuf encoded = Unpooled.buffer(2 * ReplyEncoder.MIN_SLICE_BYTES);
     ReplyEncoder encoder = new ReplyEncoder();
     encoder.startReply(reply, RespVersion.RESP3);
     encoder.encodeSlice(encoded, RecordLimits.MAX_WRITTEN_BYTES);

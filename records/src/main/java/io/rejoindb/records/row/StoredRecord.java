@@ -89,12 +89,16 @@ public record StoredRecord(RowKey rowKey, byte[] row) {
     return BigEndian.getLong(row, HEADER_SIZE);
   }
 
-  public static byte[] encodeRow(byte encoding, long version, long expiryTime, byte[] body) {
+  /** Returns a row with {@code body}, whose header is not written yet. */
+  public static byte[] allocateRow(byte[] body) {
     byte[] row = new byte[HEADER_SIZE + body.length];
     System.arraycopy(body, 0, row, HEADER_SIZE, body.length);
+    return row;
+  }
+
+  public static void writeHeader(byte[] row, byte encoding, long version, long expiryTime) {
     row[0] = encoding;
     BigEndian.putLong(row, VERSION_OFFSET, version);
     BigEndian.putLong(row, EXPIRY_TIME_OFFSET, expiryTime);
-    return row;
   }
 }

@@ -35,11 +35,10 @@ class ExpectedRecordKeyTest {
         new RowReader() {
           @Override
           public byte[] getValue(RowKey rowKey) {
-            return StoredRecord.encodeRow(
-                new Encoding(Encoding.STRING_TYPE_ID, Layout.BYTES).getCode(),
-                1,
-                StoredRecord.NO_EXPIRY,
-                new byte[0]);
+            byte[] row = StoredRecord.allocateRow(new byte[0]);
+            byte encoding = new Encoding(Encoding.STRING_TYPE_ID, Layout.BYTES).getCode();
+            StoredRecord.writeHeader(row, encoding, 1, StoredRecord.NO_EXPIRY);
+            return row;
           }
 
           @Override

@@ -44,8 +44,13 @@ public final class RowCache {
   /** The assumed size of a key list with its rows. */
   private static final int TYPICAL_LIST_BYTES = 16 << 10;
 
-  /** The capacity doubles when a full cache misses this often within a second. */
-  private static final int GROWTH_MISS_COUNT = 5_000;
+  /**
+   * A full cache doubles when, within a second, it misses once for this many bytes of its capacity,
+   * or {@link #MAX_GROWTH_MISS_COUNT} times. Each miss wakes two threads.
+   */
+  private static final int CAPACITY_BYTES_PER_GROWTH_MISS = 256 << 10;
+
+  private static final int MAX_GROWTH_MISS_COUNT = 5_000;
 
   private final long maxCapacityBytes;
   private final LongSupplier spareBytes;
@@ -145,7 +150,8 @@ public final class RowCache {
           && (shouldAdmit(current, hash, STRIPE_COUNT) || isPrefetch)) {
         addVersion(current.index, key, 0, wrapValue(value), validFrom);
       }
-      if (missCount >= GROWTH_MISS_COUNT) {
+      if (missCount
+          >= Math.min(capacityBytes / CAPACITY_BYTES_PER_GROWTH_MISS, MAX_GROWTH_MISS_COUNT)) {
         growIfBusy(current);
       }
     } finally {

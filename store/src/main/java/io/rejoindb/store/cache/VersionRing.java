@@ -166,7 +166,7 @@ public final class VersionRing {
       byte[] key = new byte[chunk.getInt(offset + KEY_LENGTH_OFFSET)];
       chunk.get(offset + HEADER_SIZE, key);
       int size = HEADER_SIZE + key.length + Math.max(0, chunk.getInt(offset + VALUE_LENGTH_OFFSET));
-      versions.add(new StoredVersion(position, size, RowKey.computeHash(key)));
+      versions.add(new StoredVersion(position, size, new RowKey(key).hashCode()));
       position += size;
     }
     return versions;

@@ -4,15 +4,21 @@ import io.rejoindb.store.RowKey;
 import io.rejoindb.store.Varints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Iterates over encoded changes, without copying their values. */
+/** Iterates over encoded changes, and copies a key or value only on request. */
 public final class ChangeReader {
   private final byte[] encoded;
   private final ByteBuffer changes;
-  private RowChange change = RowChange.delete(new RowKey(new byte[0]));
+  private byte tag;
+  private int keyOffset;
+  private int keyLength;
   private int operandLength;
+
+  /** Null until {@link #getHeader} has copied the key of the current change. */
+  private @Nullable RowChange header;
 
   public ChangeReader(byte[] encoded, int offset) {
     this.encoded = encoded;
@@ -42,24 +48,42 @@ public final class ChangeReader {
     if (!changes.hasRemaining()) {
       return false;
     }
-    byte tag = changes.get();
-    byte[] key = new byte[Varints.readInt(changes)];
-    changes.get(key);
-    change = new RowChange(tag, new RowKey(key), null);
+    tag = changes.get();
+    header = null;
+    keyLength = Varints.readInt(changes);
+    keyOffset = changes.position();
+    changes.position(keyOffset + keyLength);
     operandLength =
-        tag == EntryPayload.TAG_DELETE || change.isLogData() ? 0 : Varints.readInt(changes);
+        tag == EntryPayload.TAG_DELETE || tag == EntryPayload.TAG_LOG_DATA
+            ? 0
+            : Varints.readInt(changes);
     changes.position(changes.position() + operandLength);
     return true;
   }
 
+  /** Returns whether the current change deletes a range. */
+  public boolean isRange() {
+    return tag == EntryPayload.TAG_DELETE_RANGE;
+  }
+
+  /** Returns whether the current change has {@code key}, without a copy. */
+  boolean hasKey(RowKey key) {
+    return keyLength == key.bytes().length
+        && Arrays.equals(encoded, keyOffset, keyOffset + keyLength, key.bytes(), 0, keyLength);
+  }
+
   /** Returns the tag and key of the current change, without its operand. */
   public RowChange getHeader() {
-    return change;
+    if (header == null) {
+      byte[] key = Arrays.copyOfRange(encoded, keyOffset, keyOffset + keyLength);
+      header = new RowChange(tag, new RowKey(key), null);
+    }
+    return header;
   }
 
   /** Returns a view of the value of the current change, or null unless that is a put. */
   public @Nullable ByteBuffer wrapValue() {
-    return change.tag() == EntryPayload.TAG_PUT
+    return tag == EntryPayload.TAG_PUT
         ? changes.slice(changes.position() - operandLength, operandLength)
         : null;
   }

@@ -25,11 +25,12 @@ public final class StagingSpans {
   /** Records the {@code changes} of the entries from {@code firstIndex} to {@code lastIndex}. */
   public void recordChanges(ChangeReader changes, LogIndex firstIndex, LogIndex lastIndex) {
     while (changes.advance()) {
-      RowChange change = changes.getHeader();
-      if (change.tag() == EntryPayload.TAG_DELETE_RANGE
-          ? new RowRange(change.key(), new RowKey(changes.copyOperand())).contains(ROW_KEY)
-          : change.key().equals(ROW_KEY)) {
-        replaceOpenSpan(lastIndex, change.tag() == EntryPayload.TAG_PUT ? firstIndex : null);
+      if (changes.isRange()
+          ? new RowRange(changes.getHeader().key(), new RowKey(changes.copyOperand()))
+              .contains(ROW_KEY)
+          : changes.hasKey(ROW_KEY)) {
+        replaceOpenSpan(
+            lastIndex, changes.getHeader().tag() == EntryPayload.TAG_PUT ? firstIndex : null);
       }
     }
   }

@@ -3,7 +3,6 @@ package io.rejoindb.store.files;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.entry.ChangeReader;
-import io.rejoindb.store.entry.RowChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,9 +43,10 @@ public final class GarbageEstimator {
    */
   public void recordRangeDeletions(ChangeReader changes) {
     while (changes.advance()) {
-      RowChange change = changes.getHeader();
-      if (change.isRange() && !change.isFamilyDeletion()) {
-        var _ = newRanges.offer(new RowRange(change.key(), new RowKey(changes.copyOperand())));
+      if (changes.isRange() && !changes.getHeader().isFamilyDeletion()) {
+        var _ =
+            newRanges.offer(
+                new RowRange(changes.getHeader().key(), new RowKey(changes.copyOperand())));
       }
     }
   }

@@ -350,7 +350,8 @@ public final class RowOverlay implements RowReader {
 
   /** Returns the ordinal of the latest pending deletion of the family of {@code key}, or -1. */
   private long findFamilyDeletion(RowKey key) {
-    PendingRow deletion = latestFamilyDeletions.get(key.bytes()[0]);
+    PendingRow deletion =
+        latestFamilyDeletions.isEmpty() ? null : latestFamilyDeletions.get(key.bytes()[0]);
     return deletion == null ? -1 : deletion.ordinal;
   }
 }

@@ -108,6 +108,20 @@ class RowCacheTest {
   }
 
   @Test
+  void smallCacheGrowsAfterAFewMisses() {
+    RowCache growing = new RowCache(64 << 20, () -> Long.MAX_VALUE);
+    growing.reset(true);
+
+    for (int id = 0; id < 1_000; id++) {
+      growing.offerValue(createKey(id), new byte[8 << 10], 1, true);
+    }
+
+    assertThat(IntStream.range(0, 1_000).filter(id -> growing.containsKey(createKey(id))).count())
+        .as("4 MiB hold 512 of these rows")
+        .isGreaterThan(900);
+  }
+
+  @Test
   void growsOnlyIntoSpareMemoryAndShrinksWhenDisabled() {
     AtomicLong spareBytes = new AtomicLong(Long.MAX_VALUE);
     RowCache growing = new RowCache(64 << 20, spareBytes::get);

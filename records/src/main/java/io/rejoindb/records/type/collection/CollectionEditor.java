@@ -140,8 +140,8 @@ public final class CollectionEditor extends CollectionReader {
         writer.getRecords().deleteRecordRow(record);
       }
     } else if (keys == null) {
-      byte[] body = PackedElements.encodeElements(packedElements, packedBytes);
-      writer.getRecords().putRecordRow(rowKey, record, type.packedEncoding, expiryTime, body);
+      byte[] row = PackedElements.allocateRow(packedElements, packedBytes);
+      writer.getRecords().putAllocatedRow(rowKey, record, type.packedEncoding, expiryTime, row);
     } else {
       writer
           .getRecords()

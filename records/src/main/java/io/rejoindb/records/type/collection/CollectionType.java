@@ -16,7 +16,6 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.resp.feed.PackedFields;
-import io.rejoindb.store.RowKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -75,8 +74,7 @@ public abstract class CollectionType implements ValueType {
   /** Opens the collection at {@code key}, empty if there is none. Throws for another type. */
   public final CollectionEditor openEditor(KeyspaceWriter keyspace, byte[] key) {
     StoredRecord record = findRecord(keyspace, key);
-    RowKey rowKey = record == null ? RowKeys.forRecord(key) : record.rowKey();
-    return new CollectionEditor(this, keyspace, rowKey, record);
+    return new CollectionEditor(this, keyspace, keyspace.getRecordKey(key), record);
   }
 
   /** Replaces any record at {@code key} with {@code elements}, or deletes it if there is none. */

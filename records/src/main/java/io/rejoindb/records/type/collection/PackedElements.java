@@ -19,8 +19,11 @@ public final class PackedElements {
     return 2 * Short.BYTES + element.name().length + element.value().length;
   }
 
-  static byte[] encodeElements(List<HashField> elements, int encodedSize) {
-    ByteBuffer body = ByteBuffer.allocate(encodedSize);
+  /** Returns a row with {@code elements}, whose header is not written yet. */
+  static byte[] allocateRow(List<HashField> elements, int encodedSize) {
+    ByteBuffer body =
+        ByteBuffer.allocate(StoredRecord.HEADER_SIZE + encodedSize)
+            .position(StoredRecord.HEADER_SIZE);
     for (HashField element : elements) {
       body.putShort((short) element.name().length).put(element.name());
       body.putShort((short) element.value().length).put(element.value());

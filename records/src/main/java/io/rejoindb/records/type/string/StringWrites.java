@@ -32,7 +32,7 @@ public final class StringWrites {
       keyspace.getRecords().deleteRecord(current);
       return;
     }
-    RowKey rowKey = current == null ? RowKeys.forRecord(key) : current.rowKey();
+    RowKey rowKey = keyspace.getRecordKey(key);
     keyspace.getRecords().deleteDependentRows(current);
     if (ChunkedValue.isLarge(value.length)) {
       byte[] body = keyspace.getChunks().writeValue(RowKeys.getSlot(rowKey), value).encode();
