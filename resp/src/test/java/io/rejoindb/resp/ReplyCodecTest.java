@@ -82,6 +82,12 @@ class ReplyCodecTest {
         .containsExactly(Reply.array(integers));
   }
 
+  @Property(tries = 500, seed = "1")
+  void encodesAnyInteger(@ForAll long value) {
+    assertThat(new String(encode(Reply.integer(value), RespVersion.RESP2), UTF_8))
+        .isEqualTo(":" + value + "\r\n");
+  }
+
   @Property(tries = 200, seed = "1")
   void encodedMapHasTheEncodingOfAMap(@ForAll List<byte[]> values, @ForAll RespVersion version) {
     EncodedMapBuilder builder = new EncodedMapBuilder(0);

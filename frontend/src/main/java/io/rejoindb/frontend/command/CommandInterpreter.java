@@ -2,11 +2,11 @@ package io.rejoindb.frontend.command;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.command.Errors;
-import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalInterpreter;
 import io.rejoindb.connection.metrics.CommandId;
 import io.rejoindb.connection.session.Exchange;
@@ -22,7 +22,6 @@ import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.request.WatchSet;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
-import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +34,6 @@ public final class CommandInterpreter {
   private final Topology topology;
   private final BooleanSupplier hasUnfinishedRequests;
 
-  // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
-  private byte[] lastName = new byte[0];
-  private @Nullable CommandSpec lastCommand;
-  private CommandId lastCommandId = CommandId.UNKNOWN;
-
   public CommandInterpreter(ClientState client, BooleanSupplier hasUnfinishedRequests) {
 
     this.hasUnfinishedRequests = hasUnfinishedRequests;
@@ -49,20 +43,14 @@ public final class CommandInterpreter {
   }
 
   public Exchange interpretCommand(byte[][] arguments) {
-    CommandSpec command =
-        Arrays.equals(arguments[0], lastName) ? lastCommand : CommandSpecs.find(arguments[0]);
+    CommandSpec command = CommandSpecs.find(arguments[0]);
     if (command != null && command.isSupported()) {
-      lastName = arguments[0];
-      if (!command.equals(lastCommand)) {
-        lastCommand = command;
-        lastCommandId = CommandId.of(command.getName());
-      }
       Exchange exchange =
           command.equals(CommandSpecs.WATCH)
               ? interpretWatch(arguments)
               : interpretDataCommand(
                   command.resolveVariant(client.getSession().findRole()), arguments);
-      return exchange.setCommand(lastCommandId);
+      return exchange.setCommand(CommandId.ofSpec(command));
     }
     Exchange localExchange = local.tryInterpretCommand(arguments);
     if (localExchange != null) {
@@ -75,9 +63,7 @@ public final class CommandInterpreter {
 
   /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
   public static long computeSize(byte[][] arguments) {
-    boolean isWatch =
-        arguments[0].length == WATCH.length()
-            && new LocalArguments(arguments).getKeyword(0).equals(WATCH);
+    boolean isWatch = Arguments.equalsIgnoreCase(arguments[0], WATCH);
     long watchSetBytes = isWatch ? (long) WatchSet.KEY_OVERHEAD_BYTES * arguments.length : 0;
     return CommandSizes.estimateHeapBytes(arguments)
         + Math.min(watchSetBytes, WatchSet.MAX_SIZE_BYTES);

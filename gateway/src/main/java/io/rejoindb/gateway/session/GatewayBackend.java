@@ -3,6 +3,7 @@ package io.rejoindb.gateway.session;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.connection.backend.Backend;
@@ -24,26 +25,16 @@ import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import io.rejoindb.transport.NettyTaskLoop;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the commands of one client connection of a gateway. */
 public final class GatewayBackend implements Backend, CommandContext {
   /** The shortest socket timeout of common libraries. */
   private static final long ABANDONED_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** {@link CommandId#of} takes a lock that all loops share. */
-  private static final Map<CommandSpec, CommandId> COMMAND_IDS =
-      CommandSpecs.getAll().stream()
-          .filter(CommandSpec::isSupported)
-          .collect(
-              Collectors.toUnmodifiableMap(spec -> spec, spec -> CommandId.of(spec.getName())));
 
   private final Connection connection;
   private final ClientSession session;
@@ -55,11 +46,6 @@ public final class GatewayBackend implements Backend, CommandContext {
   private final ConnectionDrainer drainer;
   private final BooleanSupplier isStopping;
   private RequestPlanner planner;
-
-  // A connection tends to repeat its command, and comparing a name is cheaper than a lookup.
-  private byte[] lastName = new byte[0];
-  private @Nullable CommandSpec lastSpec;
-  private CommandId lastCommandId = CommandId.UNKNOWN;
 
   private @Nullable Upstream upstream;
   private @Nullable Credential upstreamCredential;
@@ -91,14 +77,14 @@ public final class GatewayBackend implements Backend, CommandContext {
 
   @Override
   public long computeSize(byte[][] arguments) {
-    boolean isWatch = CommandSpecs.WATCH.equals(findSpec(arguments[0]));
+    boolean isWatch = Arguments.equalsIgnoreCase(arguments[0], CommandSpecs.WATCH.getName());
     return Backend.super.computeSize(arguments)
         + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
   }
 
   @Override
   public Exchange interpretCommand(byte[][] arguments) {
-    CommandSpec spec = findSpec(arguments[0]);
+    CommandSpec spec = CommandSpecs.find(arguments[0]);
     if (spec == null || !spec.isSupported()) {
       Exchange local = localInterpreter.tryInterpretCommand(arguments);
       if (local != null) {
@@ -108,19 +94,7 @@ public final class GatewayBackend implements Backend, CommandContext {
     return spec == null
         ? localInterpreter.rejectUnknownCommand(arguments)
         : interpretDataCommand(spec.resolveVariant(session.findRole()), arguments)
-            .setCommand(lastCommandId);
-  }
-
-  private @Nullable CommandSpec findSpec(byte[] name) {
-    if (!Arrays.equals(name, lastName)) {
-      lastName = name;
-      lastSpec = CommandSpecs.find(name);
-      lastCommandId =
-          lastSpec == null
-              ? CommandId.UNKNOWN
-              : COMMAND_IDS.getOrDefault(lastSpec, CommandId.UNKNOWN);
-    }
-    return lastSpec;
+            .setCommand(CommandId.ofSpec(spec));
   }
 
   private Exchange interpretDataCommand(CommandSpec spec, byte[][] words) {
