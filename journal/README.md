@@ -109,6 +109,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [dense-site](dense-site.md): A whole site on one machine
 - [full-size-run](full-size-run.md): 2,000 replicas on separate machines
 - [rebuilding-a-group](rebuilding-a-group.md): A group without any log, member names, and machines that return
+- [process-faults](process-faults.md): Faults that consensus does not show, TLS files and alerts
 - [older-peers](older-peers.md): Deleting the code for releases before 0.2.0
 
 ## Verification

@@ -14,6 +14,7 @@ import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -90,10 +91,16 @@ public final class AdminClient {
   }
 
   public ClusterStatus getStatus(Collection<GroupId> groups) {
+    return getStatus(groups, List.of());
+  }
+
+  /** Also checks the placement against the zones of {@code machines}, unless that is empty. */
+  public ClusterStatus getStatus(Collection<GroupId> groups, List<Placement.Machine> machines) {
     List<GroupView> views = observeGroups(groups);
     return ClusterStatus.create(
             config.getLayout().name(), config.getClusterId(), analyzeGroups(views))
-        .withSlotProblems(views);
+        .withObservedProblems(views, config)
+        .withPlacementProblems(config.getLayout(), machines);
   }
 
   /** The logs of a group that cannot recover may all predate a {@code replace-member}. */

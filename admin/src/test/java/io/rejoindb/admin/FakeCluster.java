@@ -128,6 +128,12 @@ public final class FakeCluster implements ProcessGateway {
     return new Poller(timeout, _ -> {});
   }
 
+  /** Gives a process and its configured address the value {@code address}. */
+  public void moveProcess(GroupId group, MemberName name, Address address) {
+    processesByGroup.get(group).get(name).address = address;
+    addresses.put(name, address);
+  }
+
   public FakeProcess getProcess(String dataMember) {
     MemberName name = new MemberName(dataMember);
     return processesByGroup.get(client.getGroupOf(name)).get(name);
@@ -256,7 +262,8 @@ public final class FakeCluster implements ProcessGateway {
                         null),
                 process.slots,
                 process.corruptLog,
-                process.foreignVolume));
+                process.foreignVolume,
+                process.diagnostics));
     return Observation.ofStatus(address, Json.parse(json, ProcessStatus.class));
   }
 

@@ -2,6 +2,7 @@ package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ProcessDiagnostics;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.ResourceUsage;
@@ -47,6 +48,7 @@ public final class FakeProcess {
   public ProcessConfiguration configuration;
 
   public SlotsReport slots;
+  public ProcessDiagnostics diagnostics;
 
   public boolean running = true;
   public ProcessStatus.State state = ProcessStatus.State.RUNNING;

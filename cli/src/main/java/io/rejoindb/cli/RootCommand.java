@@ -41,6 +41,7 @@ import io.rejoindb.cli.testbed.SchedulerCommand;
 import io.rejoindb.client.RejoinException;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Ports;
+import io.rejoindb.config.ProductVersion;
 import io.rejoindb.config.Quantities;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
@@ -59,7 +60,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -232,9 +232,8 @@ public final class RootCommand {
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = RootCommand.class.getPackage().getImplementationVersion();
       return new String[] {
-        "RejoinDB " + Objects.requireNonNullElse(version, "(unpackaged)"),
+        "RejoinDB " + ProductVersion.CURRENT,
         "Server runtime: " + System.getProperty("rejoindb.serverRuntime", "jvm")
       };
     }

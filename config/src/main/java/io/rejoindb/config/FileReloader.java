@@ -1,5 +1,6 @@
 package io.rejoindb.config;
 
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -8,7 +9,7 @@ public final class FileReloader {
   private final BooleanSupplier reloadAction;
   private final Runnable onChanged;
   private final Consumer<String> errorLog;
-  private String lastError = "";
+  private volatile String lastError = "";
 
   /** Creates a reloader whose {@code reloadAction} returns whether the contents changed. */
   public FileReloader(BooleanSupplier reloadAction, Runnable onChanged, Consumer<String> errorLog) {
@@ -30,5 +31,10 @@ public final class FileReloader {
         errorLog.accept(error);
       }
     }
+  }
+
+  /** Returns why the last reload failed, if it did. */
+  public Optional<String> findError() {
+    return Optional.of(lastError).filter(error -> !error.isEmpty());
   }
 }

@@ -26,7 +26,13 @@ public final class LoadedSecrets {
   /** Returns whether the file has changed, or throws {@link ConfigException} if it is invalid. */
   public synchronized boolean reloadClusterSecrets() {
     List<String> previous = clusterSecrets;
-    clusterSecrets = secrets.readClusterSecrets();
+    List<String> current = secrets.readClusterSecrets();
+    if (current.stream().anyMatch(line -> isJoinedLine(line, previous))) {
+      throw new ConfigException(
+          secrets.getClusterSecretFile()
+              + ": a line joins a secret in use with other text; put each secret on its own line");
+    }
+    clusterSecrets = current;
     return !clusterSecrets.equals(previous);
   }
 
@@ -35,5 +41,12 @@ public final class LoadedSecrets {
     PasswordHashes previous = passwordHashes;
     passwordHashes = secrets.readPasswordHashes();
     return !passwordHashes.equals(previous);
+  }
+
+  /** Appending to a file without a final newline gives such a line, which no peer accepts. */
+  private static boolean isJoinedLine(String line, List<String> secretsInUse) {
+    return !secretsInUse.contains(line)
+        && secretsInUse.stream()
+            .anyMatch(secret -> line.startsWith(secret) || line.endsWith(secret));
   }
 }

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +74,22 @@ public final class PasswordHashes {
         .filter(entry ->
             userName.equals(DEFAULT_USER_NAME) || userName.equals(entry.role().getUserName()))
         .findFirst();
+  }
+
+  /** Returns a fingerprint of each user's last line, which a rotation has added last. */
+  public Set<Integer> getLatestFingerprints() {
+    Map<AccessRole, Integer> fingerprints = new EnumMap<>(AccessRole.class);
+    entries.forEach(entry -> fingerprints.put(entry.role(), computeFingerprint(entry)));
+    return Set.copyOf(fingerprints.values());
+  }
+
+  public boolean containsFingerprint(int fingerprint) {
+    return entries.stream().anyMatch(entry -> computeFingerprint(entry) == fingerprint);
+  }
+
+  /** Peers exchange these values, so the formula is part of the peer protocol. */
+  private static int computeFingerprint(Entry entry) {
+    return (entry.role().getUserName() + " " + entry.hexHash()).hashCode();
   }
 
   @Override

@@ -78,7 +78,7 @@ public record Placement(
     }
     List<GroupId> machineRiskGroups = new ArrayList<>();
     List<GroupId> zoneRiskGroups = new ArrayList<>();
-    int toleratedCount = layout.groupSize() / 2;
+    int toleratedCount = getToleratedCount(layout);
     for (GroupId group : layout.getGroups()) {
       if (existingAddresses.keySet().containsAll(layout.getMembers(group))) {
         continue;
@@ -99,6 +99,11 @@ public record Placement(
       }
     }
     return new Placement(assigner.addresses, machineRiskGroups, zoneRiskGroups);
+  }
+
+  /** Returns how many processes of a group, witnesses included, may fail together. */
+  public static int getToleratedCount(ClusterLayout layout) {
+    return layout.groupSize() / 2;
   }
 
   private static int computeWeight(ClusterLayout layout, MemberName name) {

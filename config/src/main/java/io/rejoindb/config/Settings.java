@@ -95,7 +95,8 @@ public final class Settings {
           Setting.ofString(
               "tls.certificate_file", "tls/tls.crt", "PEM certificate chain of this process."));
   static final Setting<String> TLS_PRIVATE_KEY_FILE =
-      register(Setting.ofString("tls.private_key_file", "tls/tls.key", "PEM PKCS#8 private key."));
+      register(
+          Setting.ofString("tls.private_key_file", "tls/tls.key", "Unencrypted PEM private key."));
   static final Setting<String> TLS_CA_FILE =
       register(
           Setting.ofString(

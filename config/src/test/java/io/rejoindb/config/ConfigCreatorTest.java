@@ -115,7 +115,9 @@ class ConfigCreatorTest {
     Files.writeString(file, String.join(" \r\n\r\n", expected));
     assertThat(loaded.reloadClusterSecrets()).isTrue();
 
-    for (String text : List.of("", "a".repeat(32) + "\nshort", ("a".repeat(32) + "\n").repeat(3))) {
+    String joinedLine = "a".repeat(32) + "b".repeat(32);
+    for (String text :
+        List.of("", joinedLine, "a".repeat(32) + "\nshort", ("a".repeat(32) + "\n").repeat(3))) {
       Files.writeString(file, text);
       assertThatThrownBy(loaded::reloadClusterSecrets).hasMessageContaining("cluster.secret: ");
     }

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.connection.metrics.ConnectionMetrics;
 import io.rejoindb.connection.metrics.LatencyHistogram;
@@ -70,6 +71,14 @@ public final class MetricSet {
             .build();
     snapshots.metricSnapshot(
         HistogramSnapshot.builder().name(PREFIX + name).help(help).dataPoint(dataPoint).build());
+  }
+
+  public void addFault(Labels labels, ProcessFault.Kind kind, boolean isPresent) {
+    addFlag(
+        "fault",
+        "1 while the process reports a fault of this kind.",
+        labels.add("kind", kind.name().toLowerCase(Locale.ROOT)),
+        isPresent);
   }
 
   public void addClientMetrics(Labels labels, ConnectionMetrics clients) {

@@ -19,12 +19,11 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /**
  * The TLS contexts of one validated set of PEM files.
@@ -32,7 +31,7 @@ import javax.net.ssl.SSLException;
  * @param server for the client and HTTP ports, which ask for no certificate
  * @param peerServer checks the certificate that a dialing peer presents
  * @param client presents this process's certificate
- * @param expiryTime when the first certificate of the chain, including its authority, expires
+ * @param expiryTime when the chain no longer leads to a valid authority
  */
 record TlsContexts(
     PemContents contents,
@@ -58,30 +57,44 @@ record TlsContexts(
     List<X509Certificate> authorities = parseAuthorities(contents.authorities(), files);
     // The JDK does not check the validity period of a certificate that it trusts directly.
     List<X509Certificate> validAuthorities =
-        authorities.stream().filter(TlsContexts::isValidNow).toList();
+        authorities.stream().filter(CertificateChains::isValidNow).toList();
     if (validAuthorities.isEmpty()) {
       throw new TemporaryConfigException(
           files.caFile()
               + ": has no certificate, or only ones that have expired or are not yet valid");
     }
-    SslContext server = createServerContext(contents, files);
+    TlsIdentity identity = TlsIdentity.parse(contents.certificate(), contents.privateKey(), files);
     try {
-      List<X509Certificate> chain = runHandshake(server, createClientContext(validAuthorities));
-      chain.getFirst().checkValidity();
+      SslContext server = configureServer(identity).build();
+      runHandshake(
+          server, createClientContext(validAuthorities).newEngine(ByteBufAllocator.DEFAULT));
+      identity.chain().getFirst().checkValidity();
       return new TlsContexts(
           contents,
           server,
-          configureServer(contents)
+          configureServer(identity)
               .clientAuth(ClientAuth.OPTIONAL)
               .trustManager(new PeerTrustManager(authorities))
               .build(),
-          configureClient(authorities)
-              .keyManager(openStream(contents.certificate()), openStream(contents.privateKey()))
-              .build(),
-          getExpiryTime(chain, validAuthorities));
+          configureClient(authorities).keyManager(identity.key(), identity.chain()).build(),
+          CertificateChains.computeExpiryTime(identity.chain(), validAuthorities));
     } catch (SSLException | CertificateException e) {
       throw new TemporaryConfigException(
           files.certificateFile() + ": " + describeFailure(e, files), e);
+    }
+  }
+
+  /** Returns why a client that checks host names rejects the certificate at {@code host}. */
+  Optional<String> findHostMismatch(String host) {
+    SSLEngine engine = client.newEngine(ByteBufAllocator.DEFAULT, host, /* peerPort= */ -1);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    try {
+      runHandshake(server, engine);
+      return Optional.empty();
+    } catch (SSLException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 
@@ -95,20 +108,8 @@ record TlsContexts(
     }
   }
 
-  private static SslContext createServerContext(PemContents contents, TlsFiles files) {
-    try {
-      return configureServer(contents).build();
-    } catch (SSLException | IllegalArgumentException e) {
-      throw new TemporaryConfigException(
-          "%s or %s is invalid: %s"
-              .formatted(files.certificateFile(), files.privateKeyFile(), e.getMessage()),
-          e);
-    }
-  }
-
-  private static SslContextBuilder configureServer(PemContents contents) {
-    return SslContextBuilder.forServer(
-            openStream(contents.certificate()), openStream(contents.privateKey()))
+  private static SslContextBuilder configureServer(TlsIdentity identity) {
+    return SslContextBuilder.forServer(identity.key(), identity.chain())
         .sslProvider(SslProvider.JDK)
         .protocols("TLSv1.3", "TLSv1.2");
   }
@@ -126,18 +127,14 @@ record TlsContexts(
         .endpointIdentificationAlgorithm(null);
   }
 
-  /** Returns the chain that the client has accepted. */
-  private static List<X509Certificate> runHandshake(
-      SslContext serverContext, SslContext clientContext) throws SSLException {
+  /** Completes a handshake in memory, and throws if {@code client} rejects the server. */
+  private static void runHandshake(SslContext serverContext, SSLEngine client) throws SSLException {
     SSLEngine server = serverContext.newEngine(ByteBufAllocator.DEFAULT);
-    SSLEngine client = clientContext.newEngine(ByteBufAllocator.DEFAULT);
     int byteCount;
     do {
       byteCount = transferRecord(client, server) + transferRecord(server, client);
     } while (byteCount > 0);
-    return Stream.of(client.getSession().getPeerCertificates())
-        .map(X509Certificate.class::cast)
-        .toList();
+    client.getSession().getPeerCertificates();
   }
 
   /** Delivers the next record of {@code sender}, and returns its length, or 0 if it has none. */
@@ -168,31 +165,6 @@ record TlsContexts(
           };
     }
     return description;
-  }
-
-  private static Instant getExpiryTime(
-      List<X509Certificate> chain, List<X509Certificate> authorities) {
-    Comparator<X509Certificate> byExpiry = Comparator.comparing(X509Certificate::getNotAfter);
-    var issuers = chain.stream().map(X509Certificate::getIssuerX500Principal).toList();
-    // A renewed authority may be listed beside its earlier certificate.
-    Optional<X509Certificate> authority =
-        authorities.stream()
-            .filter(candidate -> issuers.contains(candidate.getSubjectX500Principal()))
-            .max(byExpiry);
-    return Stream.concat(chain.stream().filter(TlsContexts::isValidNow), authority.stream())
-        .min(byExpiry)
-        .orElse(chain.getFirst())
-        .getNotAfter()
-        .toInstant();
-  }
-
-  private static boolean isValidNow(X509Certificate certificate) {
-    try {
-      certificate.checkValidity();
-      return true;
-    } catch (CertificateException outsideValidityPeriod) {
-      return false;
-    }
   }
 
   private static InputStream openStream(String text) {

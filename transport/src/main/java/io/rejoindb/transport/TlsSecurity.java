@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.config.TextFiles;
 import io.rejoindb.config.TlsFiles;
 import io.rejoindb.transport.TlsContexts.PemContents;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TLS from PEM files that may be replaced at any time. Thread-safe.
@@ -27,6 +29,8 @@ public final class TlsSecurity implements TransportSecurity {
 
   private final TlsFiles files;
   private volatile TlsContexts contexts;
+  private volatile @Nullable String advertisedHost;
+  private volatile Optional<String> hostMismatch = Optional.empty();
 
   /** Reads the files, and throws {@link ConfigException} if they are missing or invalid. */
   public TlsSecurity(TlsFiles files) {
@@ -112,8 +116,35 @@ public final class TlsSecurity implements TransportSecurity {
     if (contents.equals(contexts.contents()) && !Instant.now().isAfter(contexts.expiryTime())) {
       return false;
     }
-    contexts = TlsContexts.create(contents, files);
+    TlsContexts newContexts = TlsContexts.create(contents, files);
+    Optional<String> newMismatch = describeHostMismatch(newContexts);
+    if (newMismatch.isPresent()
+        && hostMismatch.isEmpty()
+        && Instant.now().isBefore(contexts.expiryTime())) {
+      throw new TemporaryConfigException(newMismatch.get());
+    }
+    contexts = newContexts;
+    hostMismatch = newMismatch;
     return true;
+  }
+
+  @Override
+  public void setAdvertisedHost(String host) {
+    advertisedHost = host;
+    hostMismatch = describeHostMismatch(contexts);
+  }
+
+  @Override
+  public Optional<String> findHostMismatch() {
+    return hostMismatch;
+  }
+
+  private Optional<String> describeHostMismatch(TlsContexts candidate) {
+    return Optional.ofNullable(advertisedHost)
+        .flatMap(candidate::findHostMismatch)
+        .map(cause ->
+            "%s: does not name the advertised host %s, so clients reject it: %s"
+                .formatted(files.certificateFile(), advertisedHost, cause));
   }
 
   @Override

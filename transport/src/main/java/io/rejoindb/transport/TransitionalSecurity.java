@@ -65,4 +65,14 @@ record TransitionalSecurity(TlsSecurity tls, TransportSecurity outbound)
   public Optional<Instant> findCertificateExpiryTime() {
     return tls.findCertificateExpiryTime();
   }
+
+  @Override
+  public void setAdvertisedHost(String host) {
+    tls.setAdvertisedHost(host);
+  }
+
+  @Override
+  public Optional<String> findHostMismatch() {
+    return tls.findHostMismatch();
+  }
 }

@@ -66,4 +66,15 @@ public interface TransportSecurity {
   default Optional<Instant> findCertificateExpiryTime() {
     return Optional.empty();
   }
+
+  /**
+   * Checks the certificate against {@code host}, to which clients are redirected. A later {@link
+   * #reload} does not replace a valid certificate that names it by one that does not. It blocks.
+   */
+  default void setAdvertisedHost(String host) {}
+
+  /** Returns why clients reject the certificate in use at the advertised host, if they do. */
+  default Optional<String> findHostMismatch() {
+    return Optional.empty();
+  }
 }

@@ -25,6 +25,14 @@ class ManualTest {
   }
 
   @Test
+  void everyAlertAggregatesTheWholeCluster() throws IOException {
+    Path file = ROOT.resolve("deploy/prometheus/alerts.yaml");
+
+    assertThat(findMatches(file, "expr: [|\\s]*(?:16384 - \\(\\s*)?(\\w+ by \\(job(?:, kind)?\\))"))
+        .hasSameSizeAs(findMatches(file, "- alert: (\\w+)"));
+  }
+
+  @Test
   void linksLeadToExistingFilesAndHeadings() throws IOException {
     List<Path> pages = new ArrayList<>(List.of(ROOT.resolve("README.md")));
     try (var files = Files.newDirectoryStream(ROOT.resolve("docs"), "*.md")) {

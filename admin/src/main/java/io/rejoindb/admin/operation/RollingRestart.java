@@ -6,6 +6,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.admin.status.GroupAnalysis;
 import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
@@ -28,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Restarts processes through a hook: many groups at once, one member of a group at a time, and each
@@ -170,11 +172,21 @@ public final class RollingRestart {
     while (true) {
       List<GroupView> views = client.observeGroups(groups);
       StopSafety safety = StopSafety.evaluateGroups(views, Set.of(name));
-      if (safety.safe()) {
+      Optional<String> obstacle =
+          safety.safe() ? findFailedReload(views, name) : Optional.of(safety.reason());
+      if (obstacle.isEmpty()) {
         return views;
       }
-      poller.waitFor("a safe moment to stop " + name + ": " + safety.reason());
+      poller.waitFor("a safe moment to stop " + name + ": " + obstacle.get());
     }
+  }
+
+  private static Optional<String> findFailedReload(List<GroupView> views, MemberName name) {
+    return views.stream()
+        .flatMap(view -> Stream.ofNullable(view.getObservation(name).status()))
+        .flatMap(status -> status.findFault(ProcessFault.Kind.FAILED_RELOAD).stream())
+        .findFirst()
+        .map(fault -> "it may not start again, because a file is invalid: " + fault.detail());
   }
 
   private static long getGeneration(GroupStatus group, MemberName name) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots null from a witness
  * @param corruptLog null unless the volume's data has replaced corrupt data
  * @param foreignVolume null unless a refused volume's owner is known
+ * @param diagnostics null from release 0.2.0
  */
 public record ProcessStatus(
     MemberName name,
@@ -32,7 +33,8 @@ public record ProcessStatus(
     ProcessConfiguration configuration,
     @Nullable SlotsReport slots,
     @Nullable SetAsideLog corruptLog,
-    @Nullable ForeignVolume foreignVolume) {
+    @Nullable ForeignVolume foreignVolume,
+    @Nullable ProcessDiagnostics diagnostics) {
   /** The state of the process as a whole. */
   public enum State {
     STARTING,
@@ -75,5 +77,12 @@ public record ProcessStatus(
 
   public Optional<ReplicaStatus> findCore(GroupId group) {
     return cores.stream().filter(core -> core.group().equals(group)).map(Core::status).findFirst();
+  }
+
+  public Optional<ProcessFault> findFault(ProcessFault.Kind kind) {
+    return Stream.ofNullable(diagnostics)
+        .flatMap(present -> present.faults().stream())
+        .filter(fault -> fault.kind() == kind)
+        .findFirst();
   }
 }

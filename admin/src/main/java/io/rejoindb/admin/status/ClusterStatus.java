@@ -1,5 +1,9 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Placement;
+import io.rejoindb.config.StartSettings;
 import io.rejoindb.consensus.model.ClusterId;
 import java.util.Comparator;
 import java.util.List;
@@ -26,10 +30,21 @@ public record ClusterStatus(
         groups);
   }
 
-  /** Returns a copy that also lists the slots in {@code views} that need attention. */
-  public ClusterStatus withSlotProblems(List<GroupView> views) {
+  /** Returns a copy that also lists the problems of the slots and processes in {@code views}. */
+  public ClusterStatus withObservedProblems(List<GroupView> views, ClusterConfig config) {
+    return withProblems(OwnershipAnalysis.listProblems(views))
+        .withProblems(DiagnosticsAnalysis.listProblems(views, StartSettings.formatValues(config)));
+  }
+
+  /** Returns a copy that also lists misplaced groups. {@code machines} may be empty. */
+  public ClusterStatus withPlacementProblems(
+      ClusterLayout layout, List<Placement.Machine> machines) {
+    return withProblems(PlacementAnalysis.listProblems(layout, groups, machines));
+  }
+
+  private ClusterStatus withProblems(List<Problem> addedProblems) {
     List<Problem> allProblems =
-        Stream.concat(problems.stream(), OwnershipAnalysis.listProblems(views).stream())
+        Stream.concat(problems.stream(), addedProblems.stream())
             .sorted(Comparator.comparing(Problem::kind))
             .toList();
     return new ClusterStatus(
@@ -48,6 +63,6 @@ public record ClusterStatus(
 
   public boolean isHealthy() {
     return healthyGroupCount == groupCount
-        && problems.stream().noneMatch(problem -> problem.kind() == Problem.Kind.UNFINISHED_BALLOT);
+        && problems.stream().noneMatch(problem -> problem.kind().failsCheck());
   }
 }

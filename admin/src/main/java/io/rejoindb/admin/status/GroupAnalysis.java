@@ -1,6 +1,7 @@
 package io.rejoindb.admin.status;
 
 import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMap;
 import io.rejoindb.consensus.model.GroupFormat;
@@ -37,6 +38,10 @@ public final class GroupAnalysis {
   /** Obstacles that only point to what another member knows. */
   private static final Set<RecoveryObstacle.Kind> UNINFORMATIVE_KINDS =
       Set.of(RecoveryObstacle.Kind.YIELDING, RecoveryObstacle.Kind.NO_MEMBERSHIP);
+
+  /** Obstacles that normally end within seconds. */
+  private static final Set<RecoveryObstacle.Kind> TRANSIENT_KINDS =
+      Set.of(RecoveryObstacle.Kind.YIELDING, RecoveryObstacle.Kind.IN_PROGRESS);
 
   private static final String EMPTY_VOLUME_ADVICE =
       "Only if a volume is gone for good, start its member on an empty one.";
@@ -105,7 +110,10 @@ public final class GroupAnalysis {
         !unknownMembers.isEmpty()
             && (obstacle == null || obstacle.kind() == RecoveryObstacle.Kind.NO_MEMBERSHIP);
     Explanation explanation =
-        addFullDisks(unknown ? explainUnknownState(unknownMembers) : explainObstacle(obstacle));
+        addFullDisks(
+            unknown
+                ? explainUnknownState(unknownMembers)
+                : explainFaults(obstacle).orElseGet(() -> explainObstacle(obstacle)));
     return new GroupStatus(
         view.group(),
         false,
@@ -131,6 +139,37 @@ public final class GroupAnalysis {
         GroupTraffic.sumMembers(view),
         findFormat(),
         findSettings());
+  }
+
+  /** Returns the cause if a member has reported it, because {@code obstacle} is then an effect. */
+  private Optional<Explanation> explainFaults(@Nullable RecoveryObstacle obstacle) {
+    if (obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.DIVERGED) {
+      return Optional.empty();
+    }
+    Optional<Explanation> handshake =
+        explainFault(
+            ProcessFault.Kind.FAILED_HANDSHAKE,
+            "Its running members reject each other: %s %s.",
+            "Give them a common cluster.secret, certificates of a trusted authority and compatible builds. Declare no member lost.");
+    if (handshake.isPresent() || (obstacle != null && !TRANSIENT_KINDS.contains(obstacle.kind()))) {
+      return handshake;
+    }
+    return explainFault(
+        ProcessFault.Kind.REPEATED_RECOVERY,
+        "Its recovery keeps failing: %s has coordinated %s.",
+        "That member cannot replicate its log. Check its disk, and its links for lost large packets (MTU); or start it on its volume on another machine. Keep that volume, which may hold the latest write.");
+  }
+
+  /** {@code reasonFormat} takes the name of a member that reports {@code kind}, and the detail. */
+  private Optional<Explanation> explainFault(
+      ProcessFault.Kind kind, String reasonFormat, String advice) {
+    return responders.stream()
+        .flatMap(responder ->
+            Stream.ofNullable(responder.observation().status())
+                .flatMap(status -> status.findFault(kind).stream())
+                .map(fault -> reasonFormat.formatted(responder.name(), fault.detail())))
+        .findFirst()
+        .map(reason -> new Explanation(reason, advice));
   }
 
   private static Explanation explainUnknownState(List<Observation> unknownMembers) {

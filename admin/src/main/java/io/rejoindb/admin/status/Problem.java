@@ -24,6 +24,7 @@ public record Problem(
 
   /** The most urgent comes first. */
   public enum Kind {
+    FAILED_HANDSHAKE,
     UNAVAILABLE,
     UNKNOWN,
 
@@ -31,6 +32,9 @@ public record Problem(
     UNFINISHED_BALLOT,
     UNACQUIRED_SLOTS,
     FAILING_REQUESTS,
+    REFUSED_CONNECTIONS,
+    UNUSABLE_BY_CLIENTS,
+    FAILED_RELOAD,
     SLOW,
     REFUSED,
     UNREACHABLE,
@@ -38,11 +42,28 @@ public record Problem(
     WRONG_CLOCK,
     UNPROVEN,
     LEARNER,
+    UNSAFE_PLACEMENT,
     LOW_DISK_SPACE,
 
     UNFINISHED_REMOVAL,
     TOKEN_LIMIT,
-    EXPIRING_CERTIFICATE;
+    EXPIRING_CERTIFICATE,
+    SHARED_MACHINE,
+    DIFFERENT_SETTING,
+    DIFFERENT_VERSION;
+
+    /** Returns whether it fails {@code status --check} although every group is healthy. */
+    boolean failsCheck() {
+      return switch (this) {
+        case UNFINISHED_BALLOT,
+            REFUSED_CONNECTIONS,
+            UNUSABLE_BY_CLIENTS,
+            FAILED_RELOAD,
+            UNSAFE_PLACEMENT ->
+            true;
+        default -> false;
+      };
+    }
 
     String getLabel() {
       return name().toLowerCase(Locale.ROOT).replace('_', ' ');

@@ -1,19 +1,14 @@
 package io.rejoindb.admin.status;
 
 import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.admin.status.ProblemCollector.ProblemKey;
 import io.rejoindb.consensus.model.Address;
-import io.rejoindb.consensus.model.GroupId;
-import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Lists problems by cause, so that a witness or a machine appears once for all its groups. */
 final class ProblemAnalysis {
@@ -21,12 +16,7 @@ final class ProblemAnalysis {
   private static final double MAX_TOKEN_SHARE = 0.8;
   private static final Duration MIN_CERTIFICATE_VALIDITY = Duration.ofDays(7);
 
-  /** Symptoms with equal keys are one problem. */
-  private record Key(Problem.Kind kind, @Nullable String host, String discriminator) {}
-
-  private record Symptoms(String firstReason, Set<MemberName> members, Set<GroupId> groups) {}
-
-  private final Map<Key, Symptoms> symptomsByKey = new LinkedHashMap<>();
+  private final ProblemCollector problems = new ProblemCollector();
 
   private ProblemAnalysis() {}
 
@@ -37,17 +27,13 @@ final class ProblemAnalysis {
       analysis.checkGroup(group);
       group.members().forEach(member -> analysis.checkMember(group, member));
     }
-    return analysis.symptomsByKey.entrySet().stream()
-        .map(entry -> createProblem(entry.getKey(), entry.getValue()))
-        .sorted(
-            Comparator.comparing(Problem::kind)
-                .thenComparingInt(problem -> -problem.groups().size()))
-        .toList();
+    return analysis.problems.listProblems();
   }
 
   private void checkGroup(GroupStatus group) {
     if (group.unknown()) {
-      addSymptom(new Key(Problem.Kind.UNKNOWN, null, ""), group, group.reason());
+      problems.addGroupSymptom(
+          new ProblemKey(Problem.Kind.UNKNOWN, null, ""), group.id(), group.reason());
     } else if (!group.available()) {
       addGroupSymptom(Problem.Kind.UNAVAILABLE, group, group.reason());
     } else if (!group.healthy() && group.spareVoterCount() == 0) {
@@ -77,7 +63,8 @@ final class ProblemAnalysis {
       checkUsage(member.usage(), reasons);
     }
     reasons.forEach((kind, reason) ->
-        addSymptom(createKey(kind, group, member), group, reason).members().add(member.name()));
+        problems.addMemberSymptom(
+            createKey(kind, group, member), group.id(), member.name(), reason));
   }
 
   private static void checkUsage(ResourceUsage usage, Map<Problem.Kind, String> reasons) {
@@ -113,52 +100,24 @@ final class ProblemAnalysis {
     };
   }
 
-  private static Key createKey(Problem.Kind kind, GroupStatus group, MemberStatus member) {
+  private static ProblemKey createKey(Problem.Kind kind, GroupStatus group, MemberStatus member) {
     String host = Optional.ofNullable(member.address()).map(Address::host).orElse(null);
     return switch (kind) {
       // The advice for a stopped process must not extend to a paused one. DNS fails for many hosts
       // at once.
       case UNREACHABLE ->
-          new Key(
+          new ProblemKey(
               kind,
               member.failure() == StatusFailure.Kind.UNRESOLVED ? null : host,
               member.reason());
-      case SLOW, WRONG_CLOCK, LOW_DISK_SPACE -> new Key(kind, host, "");
-      case TOKEN_LIMIT -> new Key(kind, null, group.id().toString());
-      case EXPIRING_CERTIFICATE -> new Key(kind, null, "");
-      default -> new Key(kind, null, member.name().value());
+      case SLOW, WRONG_CLOCK, LOW_DISK_SPACE -> new ProblemKey(kind, host, "");
+      case TOKEN_LIMIT -> new ProblemKey(kind, null, group.id().toString());
+      case EXPIRING_CERTIFICATE -> new ProblemKey(kind, null, "");
+      default -> new ProblemKey(kind, null, member.name().value());
     };
   }
 
   private void addGroupSymptom(Problem.Kind kind, GroupStatus group, String reason) {
-    addSymptom(new Key(kind, null, reason), group, reason);
-  }
-
-  private Symptoms addSymptom(Key key, GroupStatus group, String reason) {
-    Symptoms symptoms =
-        symptomsByKey.computeIfAbsent(
-            key, _ -> new Symptoms(reason, new LinkedHashSet<>(), new LinkedHashSet<>()));
-    symptoms.groups().add(group.id());
-    return symptoms;
-  }
-
-  private static Problem createProblem(Key key, Symptoms symptoms) {
-    return new Problem(
-        key.kind(),
-        describeSubject(key, symptoms),
-        symptoms.firstReason(),
-        key.host(),
-        List.copyOf(symptoms.members()),
-        List.copyOf(symptoms.groups()));
-  }
-
-  private static String describeSubject(Key key, Symptoms symptoms) {
-    int groupCount = symptoms.groups().size();
-    if (symptoms.members().isEmpty()) {
-      return (groupCount == 1 ? "group " : "groups ") + StatusText.formatNames(symptoms.groups());
-    }
-    return StatusText.formatNames(symptoms.members())
-        + (key.host() == null ? "" : " on " + key.host())
-        + (groupCount == 1 ? "" : " (" + groupCount + " groups)");
+    problems.addGroupSymptom(new ProblemKey(kind, null, reason), group.id(), reason);
   }
 }

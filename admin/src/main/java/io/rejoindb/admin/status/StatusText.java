@@ -85,14 +85,19 @@ public final class StatusText {
   private static String formatSummary(ClusterStatus status) {
     long unknownCount = status.groups().stream().filter(GroupStatus::unknown).count();
     long slowCount = status.groups().stream().filter(StatusText::hasSlowMember).count();
-    return "Cluster %s: %d of %s available, %d fully healthy%s.%s\n"
+    long failingCount =
+        status.problems().stream().filter(problem -> problem.kind().failsCheck()).count();
+    return "Cluster %s: %d of %s available, %d fully healthy%s.%s%s\n"
         .formatted(
             status.cluster(),
             status.availableGroupCount(),
             formatCount(status.groupCount(), "group"),
             status.healthyGroupCount(),
             unknownCount == 0 ? "" : ", " + unknownCount + " in an unknown state",
-            slowCount == 0 ? "" : " Slow members in " + formatCount(slowCount, "group") + ".");
+            slowCount == 0 ? "" : " Slow members in " + formatCount(slowCount, "group") + ".",
+            failingCount == 0
+                ? ""
+                : " Attention is needed for " + formatCount(failingCount, "problem") + ".");
   }
 
   /** Of many {@code candidates}, one represents each problem. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.protocol.ProcessDiagnostics;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.consensus.model.Address;
@@ -49,6 +51,18 @@ class RollingRestartTest {
             "orders-0-4",
             "orders-0-0",
             "orders-witness-0");
+  }
+
+  @Test
+  void doesNotRestartAProcessWithAnInvalidFile() {
+    var fault = new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, "password-hashes:4");
+    cluster.getProcess("orders-0-2").diagnostics =
+        new ProcessDiagnostics("9", Map.of(), List.of(fault));
+
+    RollingRestart.Result result = runRestart(this::restartAndAdmit);
+
+    assertThat(hookCalls).containsExactly("orders-0-1");
+    assertThat(result.failures()).singleElement().asString().contains("password-hashes:4");
   }
 
   @Test

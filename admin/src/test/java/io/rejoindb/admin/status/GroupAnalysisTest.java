@@ -88,6 +88,7 @@ class GroupAnalysisTest {
             null,
             null,
             null,
+            null,
             null);
     List<Observation> observations =
         Stream.concat(

@@ -90,6 +90,11 @@ public final class GroupArchiver {
     return state;
   }
 
+  /** Returns the time since the synced archive last had every committed entry. Thread-safe. */
+  public Duration computeLag() {
+    return computeAge(syncedRequestNanos);
+  }
+
   /** Takes the history that a leader of the group has reported, before that leader's reply. */
   public void recordHistory(History history) {
     if (history.epoch() == 0) {
@@ -369,8 +374,7 @@ public final class GroupArchiver {
 
   private synchronized void reportState(ArchiveState observedState) {
     boolean isOutdated =
-        observedState == Plain.CURRENT
-            && computeAge(syncedRequestNanos).compareTo(MAX_CURRENT_LAG) > 0;
+        observedState == Plain.CURRENT && computeLag().compareTo(MAX_CURRENT_LAG) > 0;
     ArchiveState newState = isOutdated ? Plain.BEHIND : observedState;
     if (!newState.equals(state) && state != Plain.REMOVED) {
       state = newState;

@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Hosts an {@link ArchiveSupervisor}, with a thread for each group, for backups and for checks. */
@@ -48,6 +49,7 @@ public final class ClusterArchiver {
   private final Supplier<AdminClient> adminOpener;
   private final Path backups;
   private final ClusterBackup.Options options;
+  private final Consumer<GroupArchiver> onGroupAdded;
   private final PeerClient peers;
   private final ArchiveSupervisor supervisor;
   private final Semaphore busyPermits = new Semaphore(MAX_BUSY_REQUEST_COUNT, true);
@@ -61,7 +63,9 @@ public final class ClusterArchiver {
       AdminClient admin,
       LocalDisk disk,
       Path backups,
-      ClusterBackup.Options options) {
+      ClusterBackup.Options options,
+      Consumer<GroupArchiver> onGroupAdded) {
+    this.onGroupAdded = onGroupAdded;
     this.adminOpener = adminOpener;
     this.admin = admin;
     this.backups = backups;
@@ -82,9 +86,13 @@ public final class ClusterArchiver {
    * Archives until the archive cannot be written.
    *
    * @param adminOpener rereads the configuration
+   * @param onGroupAdded receives each group's archiver before it starts
    */
   public static void archiveCluster(
-      Supplier<AdminClient> adminOpener, Path directory, ClusterBackup.Options options)
+      Supplier<AdminClient> adminOpener,
+      Path directory,
+      ClusterBackup.Options options,
+      Consumer<GroupArchiver> onGroupAdded)
       throws IOException, InterruptedException {
     PrivateFiles.restrictUmask();
     AdminClient admin = adminOpener.get();
@@ -94,7 +102,8 @@ public final class ClusterArchiver {
     try (LocalDisk lock = LocalDisk.lock(archive);
         LocalDisk disk = LocalDisk.openWithoutLock(backups)) {
       lock.lockForWriting();
-      ClusterArchiver archiver = new ClusterArchiver(adminOpener, admin, disk, backups, options);
+      ClusterArchiver archiver =
+          new ClusterArchiver(adminOpener, admin, disk, backups, options, onGroupAdded);
       try (PeerClient _ = archiver.peers) {
         archiver.superviseGroups(lock);
       } finally {
@@ -129,6 +138,7 @@ public final class ClusterArchiver {
 
   private void startNewGroups() throws IOException {
     for (GroupArchiver archiver : supervisor.refreshGroups(admin.getConfig().getLayout())) {
+      onGroupAdded.accept(archiver);
       groupTasks.put(archiver.getGroup(), threads.submit(() -> archiveGroup(archiver)));
     }
   }

@@ -1,12 +1,16 @@
 package io.rejoindb.cli.backup;
 
+import io.rejoindb.backup.archiver.GroupArchiver;
 import io.rejoindb.backup.live.ClusterArchiver;
 import io.rejoindb.cli.options.ClusterOptions;
+import io.rejoindb.consensus.model.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,15 +37,33 @@ public final class ArchiveCommand implements Callable<Integer> {
       description = "The directory of this cluster's backups.")
   Path directory;
 
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Serve Prometheus metrics at this address, in plain HTTP.")
+  @Nullable Address metricsAddress;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (metricsAddress == null) {
+      archiveCluster(_ -> {});
+    } else {
+      try (ArchiveMetricsServer server = new ArchiveMetricsServer(metricsAddress)) {
+        archiveCluster(server::addArchiver);
+      }
+    }
+    return 0;
+  }
+
+  private void archiveCluster(Consumer<GroupArchiver> onGroupAdded)
+      throws IOException, InterruptedException {
     ClusterArchiver.archiveCluster(
         cluster::openClient,
         directory,
         copy.createOptions(line ->
             spec.commandLine()
                 .getErr()
-                .println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + line)));
-    return 0;
+                .println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + line)),
+        onGroupAdded);
   }
 }

@@ -4,6 +4,7 @@ import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.operation.GroupUpdater;
 import io.rejoindb.admin.slots.AssignmentReport;
 import io.rejoindb.admin.slots.SlotAssigner;
+import io.rejoindb.admin.status.Problem;
 import io.rejoindb.cli.options.ClusterOptions;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.config.Quantities;
@@ -11,7 +12,9 @@ import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.keyspace.TokenPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,9 +60,10 @@ public abstract class GroupUpdateCommand implements Callable<Integer> {
   /** {@code rejoindb apply-config}. */
   @Command(
       name = "apply-config",
-      description = "Give every group the file's records.token_window, without a restart.")
+      description =
+          "Give every group the file's records.token_window, without a restart, and list the changed settings that need one.")
   public static final class ApplyConfigCommand extends GroupUpdateCommand {
-    record ActiveSettings(String tokenWindow) {}
+    record ActiveSettings(String tokenWindow, List<Problem> unappliedSettings) {}
 
     @Override
     public Integer call() {
@@ -68,8 +72,18 @@ public abstract class GroupUpdateCommand implements Callable<Integer> {
       String window =
           Quantities.formatDuration(
               TokenPolicy.computeEffectiveWindow(client.getConfig().get(Settings.TOKEN_WINDOW)));
+      List<Problem> unappliedSettings =
+          client.getStatus().problems().stream()
+              .filter(problem -> problem.kind() == Problem.Kind.DIFFERENT_SETTING)
+              .toList();
       report.printReport(
-          new ActiveSettings(window), "Every group has a token window of " + window + ".");
+          new ActiveSettings(window, unappliedSettings),
+          "Every group has a token window of "
+              + window
+              + "."
+              + unappliedSettings.stream()
+                  .map(problem -> "\nNot applied to " + problem.subject() + ". " + problem.reason())
+                  .collect(Collectors.joining()));
       return 0;
     }
   }

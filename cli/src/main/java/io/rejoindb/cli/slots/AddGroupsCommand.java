@@ -41,6 +41,11 @@ import picocli.CommandLine.Option;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class AddGroupsCommand implements Callable<Integer> {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Every group must confirm that the files are current. This allows for an election. */
+  private static final Duration NO_WAIT_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin ClusterOptions cluster;
   @Mixin ReportOptions report;
 
@@ -66,18 +71,23 @@ public final class AddGroupsCommand implements Callable<Integer> {
       description = "The lowest port of a new process.")
   @Nullable Integer basePort;
 
-  @Option(names = "--no-wait", description = "Only write the files.")
+  @Option(
+      names = "--no-wait",
+      description = "Only write the files. Fails if an existing group has no leader.")
   boolean skipsCreation;
 
   @Option(
       names = "--timeout",
-      defaultValue = "10m",
       paramLabel = "DURATION",
-      description = "How long to wait for the replicas (default: ${DEFAULT-VALUE}).")
-  Duration timeout;
+      description =
+          "How long to wait for the existing groups and for the new replicas (default: 10m; with --no-wait, 5s).")
+  @Nullable Duration explicitTimeout;
 
   @Override
   public Integer call() throws IOException {
+    Duration timeout =
+        Objects.requireNonNullElse(
+            explicitTimeout, skipsCreation ? NO_WAIT_TIMEOUT : DEFAULT_TIMEOUT);
     AdminClient original = cluster.openClient();
     Path addressFile =
         cluster.addressFile != null

@@ -42,6 +42,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -94,13 +95,13 @@ final class Gateway {
   }
 
   /** Binds the client port and the HTTP port, and returns the former. */
-  Channel listen() throws IOException {
+  Channel listen(BooleanSupplier hasFailedReload) throws IOException {
     Address address = options.listenAddress();
     Channel listener =
         awaitBinding(port.bind(new InetSocketAddress(host, address.port())), address.port());
     ChannelHandler httpHandler =
         new HttpChannelInitializer(
-            new GatewayHttpRouter(context, security, () -> isStopping)::route);
+            new GatewayHttpRouter(context, security, () -> isStopping, hasFailedReload)::route);
     awaitBinding(
         Channels.createServerBootstrap()
             .group(Channels.createEventLoop("http-io"))

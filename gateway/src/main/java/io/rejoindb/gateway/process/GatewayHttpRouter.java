@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.rejoindb.admin.protocol.Endpoints;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.http.HttpCall;
 import io.rejoindb.http.HttpResult;
@@ -13,7 +14,10 @@ import java.util.function.BooleanSupplier;
 
 /** Answers the probes and scrapes of a gateway. They need no password, and reveal only counts. */
 record GatewayHttpRouter(
-    ConnectionContext context, TransportSecurity security, BooleanSupplier isStopping) {
+    ConnectionContext context,
+    TransportSecurity security,
+    BooleanSupplier isStopping,
+    BooleanSupplier hasFailedReload) {
   private static final Labels LABELS = Labels.of("role", "gateway");
 
   HttpResult route(HttpCall call) {
@@ -55,6 +59,7 @@ record GatewayHttpRouter(
         "The limit of that memory.",
         LABELS,
         context.memoryBudget().getLimitBytes());
+    samples.addFault(LABELS, ProcessFault.Kind.FAILED_RELOAD, hasFailedReload.getAsBoolean());
     security
         .findCertificateExpiryTime()
         .ifPresent(time ->

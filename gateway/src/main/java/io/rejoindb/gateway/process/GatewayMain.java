@@ -33,18 +33,20 @@ public final class GatewayMain {
   }
 
   private void serveClients(GatewayOptions options) throws IOException, InterruptedException {
-    Channel listener = gateway.listen();
+    List<FileReloader> reloaders =
+        List.of(
+            createReloader("the password hashes", gateway::reloadPasswordHashes),
+            createReloader("the certificates", gateway::reloadCertificates),
+            createReloader("the addresses", gateway::reloadAddresses));
+    Channel listener =
+        gateway.listen(
+            () -> reloaders.stream().anyMatch(reloader -> reloader.findError().isPresent()));
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
       exitCode.complete(INTERNAL_ERROR_EXIT_CODE);
       log.logEvent("FAILED", failure + " at " + List.of(failure.getStackTrace()));
     });
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(listener), "stop"));
     log.logEvent("LISTENING", "on " + options.listenAddress());
-    List<FileReloader> reloaders =
-        List.of(
-            createReloader("the password hashes", gateway::reloadPasswordHashes),
-            createReloader("the certificates", gateway::reloadCertificates),
-            createReloader("the addresses", gateway::reloadAddresses));
     while (!exitCode.isDone()) {
       log.writeLines(RELOAD_INTERVAL_MILLIS);
       reloaders.forEach(FileReloader::reloadFile);

@@ -3,7 +3,10 @@ package io.rejoindb.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.rejoindb.admin.protocol.ProcessDiagnostics;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.StopSafety;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
@@ -58,6 +61,8 @@ final class Metrics {
                 "When the TLS certificate in use, or one of its issuers, expires, since the epoch.",
                 labels,
                 time.getEpochSecond()));
+    metrics.addDiagnostics(labels, status);
+    Optional.ofNullable(status.slots()).ifPresent(slots -> metrics.addSlots(labels, slots));
     Optional.ofNullable(status.usage())
         .ifPresent(new ResourceMetrics(metrics.samples, labels)::addUsage);
     for (ProcessStatus.Core core : status.cores()) {
@@ -82,6 +87,30 @@ final class Metrics {
         .findClientConnectionCount()
         .ifPresent(count -> metrics.addConnections(labels, "client", count));
     return metrics.samples.createResult();
+  }
+
+  private void addDiagnostics(Labels labels, ProcessStatus status) {
+    for (ProcessFault.Kind kind : ProcessFault.Kind.values()) {
+      samples.addFault(labels, kind, status.findFault(kind).isPresent());
+    }
+    ProcessDiagnostics diagnostics = requireNonNull(status.diagnostics());
+    int settingsHash = new TreeMap<>(diagnostics.settings()).toString().hashCode();
+    samples.addFlag(
+        "configuration",
+        "1, with the version and a hash of the settings that all processes should share.",
+        labels
+            .add("version", diagnostics.version())
+            .add("settings", Integer.toHexString(settingsHash)),
+        true);
+  }
+
+  private void addSlots(Labels labels, SlotsReport slots) {
+    boolean isServing = slots.isLeader() && !slots.ownership().needsConfirmation();
+    samples.addGauge(
+        "served_slots",
+        "The slots that the process serves as a leader.",
+        labels.add("group", slots.group().toString()),
+        isServing ? slots.ownership().getOwnedSlots().toBits().cardinality() : 0);
   }
 
   private void addCore(Labels labels, ReplicaStatus core) {

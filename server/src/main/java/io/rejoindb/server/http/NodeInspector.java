@@ -2,10 +2,13 @@ package io.rejoindb.server.http;
 
 import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ProcessDiagnostics;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.RecentEvents;
 import io.rejoindb.admin.protocol.SlotsReport;
+import io.rejoindb.config.ProductVersion;
 import io.rejoindb.config.Settings;
+import io.rejoindb.config.StartSettings;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
@@ -70,7 +73,11 @@ final class NodeInspector {
         findSlotsReport(),
         metricSources.findCorruptLog().map(SetAsideLogs::convertLog).orElse(null),
         // An offer in the cores needs its volume, although it may start or end during this call.
-        Optional.ofNullable(node.findForeignVolume()).orElse(earlierVolume));
+        Optional.ofNullable(node.findForeignVolume()).orElse(earlierVolume),
+        new ProcessDiagnostics(
+            ProductVersion.CURRENT,
+            StartSettings.formatValues(node.getConfig()),
+            node.listFaults()));
   }
 
   private @Nullable SlotsReport findSlotsReport() {

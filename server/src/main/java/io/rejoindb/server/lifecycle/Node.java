@@ -3,9 +3,11 @@ package io.rejoindb.server.lifecycle;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.ForeignVolume;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.FileReloader;
 import io.rejoindb.config.LoadedSecrets;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.Address;
@@ -24,6 +26,7 @@ import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
+import io.rejoindb.server.node.RecentFaults;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.Credentials;
 import io.rejoindb.transport.PeerTransport;
@@ -33,6 +36,8 @@ import io.rejoindb.transport.TransportSecurity;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +71,7 @@ final class Node implements NodeHandle {
   private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
   private volatile @Nullable String diskFullReason;
   private volatile @Nullable ForeignVolume foreignVolume;
+  private volatile List<FileReloader> reloaders = List.of();
 
   /** Throws {@link ConfigException} if one of the {@link StartInputs} is unusable. */
   Node(ServerOptions options, Signals signals, EventLog eventLog) {
@@ -112,6 +118,7 @@ final class Node implements NodeHandle {
             transport,
             config.getLayout(),
             addressBook,
+            secrets::getPasswordHashes,
             problem -> eventLog.logEvent(null, LifecycleEvent.PEER_REJECTED, problem));
     coreHost =
         new CoreHost(
@@ -309,5 +316,19 @@ final class Node implements NodeHandle {
   @Override
   public List<LoggedEvent> getRecentEvents() {
     return eventLog.getRecentEvents();
+  }
+
+  void setReloaders(List<FileReloader> reloaders) {
+    this.reloaders = reloaders;
+  }
+
+  @Override
+  public List<ProcessFault> listFaults() {
+    List<ProcessFault> faults = new ArrayList<>(network.listFaults());
+    faults.addAll(RecentFaults.listFaults(getRecentEvents(), Instant.now()));
+    reloaders.stream()
+        .flatMap(reloader -> reloader.findError().stream())
+        .forEach(error -> faults.add(new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, error)));
+    return faults;
   }
 }

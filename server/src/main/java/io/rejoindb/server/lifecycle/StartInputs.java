@@ -34,6 +34,7 @@ record StartInputs(
     TransportSecurity security = TransportSecurity.create(config);
     AddressBook addressBook = openAddressBook(config, options);
     ListenAddresses addresses = ListenAddresses.resolve(options, addressBook);
+    security.setAdvertisedHost(addresses.advertisedAddress().host());
     return new StartInputs(config, groups, secrets, security, addressBook, addresses);
   }
 

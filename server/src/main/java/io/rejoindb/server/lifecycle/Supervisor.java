@@ -68,6 +68,7 @@ final class Supervisor {
             createReloader(
                 node.getSecurity()::reload,
                 () -> node.logEvent(LifecycleEvent.CERTIFICATES_RELOADED, "for new connections")));
+    node.setReloaders(reloaders);
   }
 
   /** Returns once the process must exit. It then holds neither a port nor the volume's lock. */

@@ -2,7 +2,6 @@ package io.rejoindb.server.network;
 
 import io.rejoindb.transport.PeerTransport;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Has the peers connect to a leader's client port, which a firewall may block although the
@@ -25,14 +24,12 @@ final class ClientPortMonitor {
   }
 
   private final PeerTransport transport;
-  private final Consumer<String> problemLog;
   private Result result = Result.NO_ANSWER;
   private int failedRoundCount;
   private int remainingIdleRoundCount;
 
-  ClientPortMonitor(PeerTransport transport, Consumer<String> problemLog) {
+  ClientPortMonitor(PeerTransport transport) {
     this.transport = transport;
-    this.problemLog = problemLog;
   }
 
   boolean isBlocked() {
@@ -45,14 +42,14 @@ final class ClientPortMonitor {
     remainingIdleRoundCount = isLeader ? remainingIdleRoundCount - 1 : 0;
     if (failedRoundCount > 0 || remainingIdleRoundCount < 0) {
       remainingIdleRoundCount = IDLE_ROUND_COUNT;
-      dataLinks.forEach(link -> sendFrame(link, new Frame.ClientPortRequest()));
+      dataLinks.forEach(link -> link.sendIfSupported(new Frame.ClientPortRequest()));
     }
   }
 
   void checkPeerPort(Link link) {
     transport
         .acceptsClients(link.getRemote().address())
-        .thenAccept(isOpen -> sendFrame(link, new Frame.ClientPortResult(isOpen)));
+        .thenAccept(isOpen -> link.sendIfSupported(new Frame.ClientPortResult(isOpen)));
   }
 
   void onPeerResult(Link link, boolean isOpen) {
@@ -75,19 +72,9 @@ final class ClientPortMonitor {
   private void finishRound() {
     if (result == Result.OPEN || result == Result.BLOCKED_BOTH_WAYS) {
       failedRoundCount = 0;
-    } else if (result == Result.BLOCKED_INBOUND && ++failedRoundCount == BLOCKED_ROUND_COUNT) {
-      problemLog.accept(
-          "no peer can connect to the client port at "
-              + transport.getSelf().address()
-              + ", so this process avoids the leadership; check the firewall");
+    } else if (result == Result.BLOCKED_INBOUND) {
+      failedRoundCount++;
     }
     result = Result.NO_ANSWER;
-  }
-
-  private static void sendFrame(Link link, Frame frame) {
-    if (link.isConnected() && link.supports(frame)) {
-      link.write(frame);
-      link.flush();
-    }
   }
 }

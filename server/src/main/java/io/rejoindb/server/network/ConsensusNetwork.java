@@ -7,8 +7,10 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.LengthFieldPrepender;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
+import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
@@ -25,13 +27,16 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +58,8 @@ public final class ConsensusNetwork {
   private final OwnAddressMonitor ownAddressMonitor;
   private final AddressConfirmation addressConfirmation;
   private final ClientPortMonitor clientPortMonitor;
+  private final PasswordComparison passwordComparison;
+  private final HandshakeFailures handshakeFailures = new HandshakeFailures();
   private final ClusterLayout layout;
   private final Consumer<String> problemLog;
   private final ReusingAllocator allocator = new ReusingAllocator();
@@ -60,6 +67,7 @@ public final class ConsensusNetwork {
   private final Map<Integer, CoreEndpoint> endpoints = new HashMap<>();
   private Frame.CoreList coreList = new Frame.CoreList(0, List.of());
   private volatile Predicate<ProcessInfo> previousLeaderFilter = _ -> true;
+  private volatile Optional<String> clientObstacle = Optional.empty();
   private Reachability reachability = Reachability.UNCONFIRMED;
   private int nextCoreNumber;
   private boolean refreshPending;
@@ -74,6 +82,7 @@ public final class ConsensusNetwork {
       PeerTransport transport,
       ClusterLayout layout,
       MemberDirectory configuredAddresses,
+      Supplier<PasswordHashes> passwordHashes,
       Consumer<String> problemLog) {
     this.eventLoop = eventLoop;
     this.transport = transport;
@@ -84,7 +93,8 @@ public final class ConsensusNetwork {
             transport, channel -> addChannel(channel, null), this::publishReachability);
     this.addressConfirmation =
         new AddressConfirmation(transport, this::onConfirmationChanged, problemLog);
-    this.clientPortMonitor = new ClientPortMonitor(transport, problemLog);
+    this.clientPortMonitor = new ClientPortMonitor(transport);
+    this.passwordComparison = new PasswordComparison(passwordHashes);
     this.layout = layout;
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
@@ -110,6 +120,16 @@ public final class ConsensusNetwork {
   /** Drops the entries of a leader on peer protocol 3 unless {@code filter} accepts its process. */
   public void setPreviousLeaderFilter(Predicate<ProcessInfo> filter) {
     previousLeaderFilter = filter;
+  }
+
+  /** Returns the faults of this process's connections. Any thread may call it. */
+  public List<ProcessFault> listFaults() {
+    return Stream.concat(
+            handshakeFailures.findDescription().stream()
+                .map(detail -> new ProcessFault(ProcessFault.Kind.FAILED_HANDSHAKE, detail)),
+            clientObstacle.stream()
+                .map(detail -> new ProcessFault(ProcessFault.Kind.UNUSABLE_BY_CLIENTS, detail)))
+        .toList();
   }
 
   /** Returns the network of a new core, which has no events until {@link #attachCore}. */
@@ -215,8 +235,11 @@ public final class ConsensusNetwork {
 
   private void checkClientPort() {
     if (isDataMember(transport.getSelf())) {
+      List<Link> dataLinks =
+          links.values().stream().filter(link -> isDataMember(link.getRemote())).toList();
+      passwordComparison.runRound(dataLinks);
       clientPortMonitor.runRound(
-          links.values().stream().filter(link -> isDataMember(link.getRemote())).toList(),
+          dataLinks,
           endpoints.values().stream().anyMatch(endpoint -> endpoint.getListener().isLeader()));
     }
   }
@@ -243,9 +266,32 @@ public final class ConsensusNetwork {
     publishReachability();
   }
 
+  /** Returns why clients could not use this process as a leader, although its peers can. */
+  private Optional<String> findClientObstacle() {
+    if (clientPortMonitor.isBlocked()) {
+      return Optional.of(
+          "no peer can connect to the client port at "
+              + transport.getSelf().address()
+              + "; check the firewall");
+    }
+    if (passwordComparison.isOutdated()) {
+      return Optional.of(
+          "its password-hashes lacks a password that most members of its group have");
+    }
+    return transport
+        .getSecurity()
+        .findHostMismatch()
+        .filter(_ -> isDataMember(transport.getSelf()));
+  }
+
   private void publishReachability() {
+    Optional<String> obstacle = findClientObstacle();
+    if (obstacle.isPresent() && !obstacle.equals(clientObstacle)) {
+      problemLog.accept("this process avoids the leadership: " + obstacle.get());
+    }
+    clientObstacle = obstacle;
     Reachability current =
-        isOwnAddressShared() || ownAddressMonitor.isLost() || clientPortMonitor.isBlocked()
+        isOwnAddressShared() || ownAddressMonitor.isLost() || obstacle.isPresent()
             ? Reachability.UNREACHABLE
             : addressConfirmation.getReachability();
     if (current == Reachability.REACHABLE && ownAddressMonitor.isRecordUnverified()) {
@@ -348,6 +394,8 @@ public final class ConsensusNetwork {
       case Frame.AddressCheckRequest _ -> addressConfirmation.checkPeerAddress(link.getRemote());
       case Frame.ClientPortRequest _ -> clientPortMonitor.checkPeerPort(link);
       case Frame.ClientPortResult result -> clientPortMonitor.onPeerResult(link, result.isOpen());
+      case Frame.PasswordFingerprints passwords ->
+          passwordComparison.onFingerprints(link, passwords.fingerprints());
       case Frame.AddressList list -> {
         list.addresses().forEach(addressSources::learnAddress);
         refreshAddresses();
@@ -431,6 +479,7 @@ public final class ConsensusNetwork {
 
     @Override
     public void onDialFailed(MemberAddress target, Throwable cause, int attemptCount) {
+      handshakeFailures.recordDialFailure(target, cause, attemptCount);
       if (isRefusal(cause)) {
         closeStalledLinks(target);
       }

@@ -31,6 +31,9 @@ sealed interface Frame {
   /** Answers a {@link ClientPortRequest}. */
   record ClientPortResult(boolean isOpen) implements Frame {}
 
+  /** The fingerprint of each user's latest password at the sender. */
+  record PasswordFingerprints(List<Integer> fingerprints) implements Frame {}
+
   /** A message from one of the sender's cores to one of the receiver's. */
   record CoreMessage(int senderNumber, int recipientNumber, Envelope envelope) implements Frame {}
 }

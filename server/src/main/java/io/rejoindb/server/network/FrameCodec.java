@@ -25,6 +25,7 @@ final class FrameCodec {
   private static final byte ADDRESS_CHECK_REQUEST = 5;
   private static final byte CLIENT_PORT_REQUEST = 6;
   private static final byte CLIENT_PORT_RESULT = 7;
+  private static final byte PASSWORD_FINGERPRINTS = 8;
 
   private FrameCodec() {}
 
@@ -32,6 +33,7 @@ final class FrameCodec {
   static PeerProtocol getFirstProtocol(Frame frame) {
     return switch (frame) {
       case Frame.CoreMessage message -> MessageCodec.getFirstProtocol(message.envelope().message());
+      case Frame.PasswordFingerprints _ -> PeerProtocol.V4;
       case Frame.CoreList _,
           Frame.AddressList _,
           Frame.Ping _,
@@ -66,6 +68,11 @@ final class FrameCodec {
       case Frame.ClientPortRequest _ -> allocateFrame(allocator, CLIENT_PORT_REQUEST, 0);
       case Frame.ClientPortResult result ->
           allocateFrame(allocator, CLIENT_PORT_RESULT, 1).writeBoolean(result.isOpen());
+      case Frame.PasswordFingerprints passwords -> {
+        ByteBuf output = allocateFrame(allocator, PASSWORD_FINGERPRINTS, 0);
+        passwords.fingerprints().forEach(output::writeInt);
+        yield output;
+      }
       case Frame.CoreList list -> {
         ByteBuf output = allocateFrame(allocator, CORE_LIST, 0).writeLong(list.version());
         for (HostedCore core : list.cores()) {
@@ -103,6 +110,8 @@ final class FrameCodec {
       case ADDRESS_CHECK_REQUEST -> new Frame.AddressCheckRequest();
       case CLIENT_PORT_REQUEST -> new Frame.ClientPortRequest();
       case CLIENT_PORT_RESULT -> new Frame.ClientPortResult(input.readBoolean());
+      case PASSWORD_FINGERPRINTS ->
+          new Frame.PasswordFingerprints(readList(input, ByteBuf::readInt));
       default -> throw new IllegalArgumentException("unknown frame type " + type);
     };
   }

@@ -65,6 +65,13 @@ final class Link {
     return protocol.isAtLeast(FrameCodec.getFirstProtocol(frame));
   }
 
+  void sendIfSupported(Frame frame) {
+    if (isConnected() && supports(frame)) {
+      write(frame);
+      flush();
+    }
+  }
+
   long getAgeNanos() {
     return System.nanoTime() - creationNanos;
   }

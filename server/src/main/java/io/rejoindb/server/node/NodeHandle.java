@@ -2,6 +2,7 @@ package io.rejoindb.server.node;
 
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.ForeignVolume;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.LoadedSecrets;
@@ -82,4 +83,7 @@ public interface NodeHandle {
 
   /** Returns the last events, oldest first. */
   List<LoggedEvent> getRecentEvents();
+
+  /** Returns the present faults that the cores' states do not show. */
+  List<ProcessFault> listFaults();
 }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
+import io.rejoindb.config.PasswordHashes;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
@@ -539,6 +540,7 @@ class ConsensusNetworkTest {
                       .toList();
                 }
               },
+              () -> PasswordHashes.NONE,
               _ -> {});
       hosts.add(this);
     }

@@ -1,0 +1,18 @@
+package io.rejoindb.admin.protocol;
+
+/** A present fault that a process has detected, and that its consensus state does not show. */
+public record ProcessFault(Kind kind, String detail) {
+  /** The names are the values of the label {@code kind} of {@code rejoindb_fault}. */
+  public enum Kind {
+    /** It has coordinated several recoveries, none of which has completed. */
+    REPEATED_RECOVERY,
+    /** A running peer and this process reject each other's connections. */
+    FAILED_HANDSHAKE,
+    /** Clients could not use it as a leader. */
+    UNUSABLE_BY_CLIENTS,
+    /** It has recently refused a client because of the connection limit. */
+    REFUSED_CONNECTIONS,
+    /** One of its files is invalid, so it could not start again. */
+    FAILED_RELOAD
+  }
+}
