@@ -337,10 +337,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     lastProgressNanos = context.getNanos();
     try {
       for (Reply reply; !isClosed && (reply = readReply(in)) != null; ) {
-        if (replyReader.wasPush()) {
-          context.identity().recordWatermark(reply);
-        } else {
+        if (!replyReader.wasPush()) {
           handleReply(reply);
+        } else if (!context.wakeListeners().tryHandlePush(reply)) {
+          context.identity().recordWatermark(reply);
         }
       }
     } catch (IOException | RuntimeException | Error failure) {

@@ -241,6 +241,9 @@ final class GroupConnections {
     openConnections.remove(connection);
     standbyConnections.remove(connection);
     updateEstablishedFlag();
+    if (connection.wasEstablished()) {
+      context.wakeListeners().wakeGroup(groupId);
+    }
     if (!leaderConnections.values().remove(connection)) {
       return;
     }

@@ -8,9 +8,16 @@ record IoContext(
     ClientSettings settings,
     ClusterIdentity identity,
     ProbeBudget probeBudget,
-    ProbeDelay probeDelay) {
+    ProbeDelay probeDelay,
+    WakeListeners wakeListeners) {
   IoContext(EngineHost host, ClientSettings settings, ClusterIdentity identity) {
-    this(host, settings, identity, new ProbeBudget(), new ProbeDelay(host.getNanos()));
+    this(
+        host,
+        settings,
+        identity,
+        new ProbeBudget(),
+        new ProbeDelay(host.getNanos()),
+        new WakeListeners());
   }
 
   long getNanos() {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Converts RESP2 replies. A reply of another type causes a {@link RespProtocolException}. */
 final class Replies {
@@ -59,8 +60,20 @@ final class Replies {
             key,
             toLong(version),
             toText(parts.get(0)),
-            elements.elements().stream().map(Replies::toBytes).toList())
+            elements.elements().stream().flatMap(Replies::flattenElement).toList())
         : new StoredRecord.HashRecord(key, toLong(version), toFields(value));
+  }
+
+  /** The entry of a stream becomes its id, its number of fields, and their names and values. */
+  private static Stream<byte[]> flattenElement(Reply element) {
+    if (!(element instanceof Reply.Array entry)) {
+      return Stream.of(toBytes(element));
+    }
+    List<Reply> fields = toList(entry.elements().get(1));
+    return Stream.concat(
+            Stream.of(entry.elements().get(0), Reply.bulk(Integer.toString(fields.size() / 2))),
+            fields.stream())
+        .map(Replies::toBytes);
   }
 
   private static <R extends Reply> R cast(Reply reply, Class<R> type) {

@@ -71,6 +71,20 @@ public final class RoutingEngine {
     return handle;
   }
 
+  /**
+   * Returns a new id for {@code RJ.WAIT} on {@code slot}. Until {@link #removeWaiter}, {@code
+   * onWake} runs whenever that command should be repeated. It must not call this engine.
+   */
+  public String addWaiter(int slot, Runnable onWake) {
+    String id = context.host().createUniqueId().toString();
+    context.wakeListeners().addListener(id, () -> findGroupHint(slot), onWake);
+    return id;
+  }
+
+  public void removeWaiter(String id) {
+    context.wakeListeners().removeListener(id);
+  }
+
   /** Returns the presumed owner of {@code slot}, or {@link #UNKNOWN_GROUP}. */
   public int findGroupHint(int slot) {
     Objects.checkIndex(slot, HashSlots.SLOT_COUNT);

@@ -41,10 +41,11 @@ public sealed interface StoredRecord {
   }
 
   /**
-   * A set, a sorted set or a list.
+   * A set, a sorted set, a list or a stream.
    *
    * @param type as {@code TYPE} replies it
-   * @param elements as {@code SMEMBERS}, {@code ZRANGE WITHSCORES} or {@code LRANGE} reply them
+   * @param elements as {@code SMEMBERS}, {@code ZRANGE WITHSCORES} or {@code LRANGE} reply them;
+   *     for each entry of a stream its id, its number of fields, and their names and values
    */
   record CollectionRecord(String key, long version, String type, List<byte[]> elements)
       implements StoredRecord {}

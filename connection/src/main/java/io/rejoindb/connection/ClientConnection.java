@@ -12,10 +12,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.backend.PendingInput;
 import io.rejoindb.connection.backend.PendingReplies;
+import io.rejoindb.connection.backend.Waiter;
+import io.rejoindb.connection.io.CommandBlocker;
 import io.rejoindb.connection.io.FlowControl;
 import io.rejoindb.connection.io.GracefulClose;
 import io.rejoindb.connection.io.InputQueue;
@@ -62,6 +65,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final Channel channel;
   private final ClientSession session;
   private final Backend backend;
+  private final CommandBlocker blocker;
   private final InputQueue input;
   private final OutputQueue output;
   private final PushQueue pushes;
@@ -102,6 +106,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
             context.memoryBudget(),
             context.getNanos());
     backend = backendFactory.apply(this);
+    blocker = new CommandBlocker(this, backend, this::startExchange);
     ConnectionMemory memory = session.getMemory();
     input = new InputQueue(memory.input());
     channel.config().setRecvByteBufAllocator(input);
@@ -109,7 +114,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     output = new OutputQueue(channel, memory.output(), reader::hasInput, this::onSent);
     pushes = new PushQueue(memory.replies());
     writer =
-        new ReplyWriter(channel, backend, pushes, output, this::startFutureReply, this::advance);
+        new ReplyWriter(
+            channel, backend, blocker, pushes, output, this::startFutureReply, this::advance);
     stallMonitor = new StallMonitor(context, session, reader, writer, output);
     flowControl = new FlowControl(channel, session, context.requestCountLimit(), reader, writer);
     gracefulClose = new GracefulClose(channel, context.options().getCloseTimeout());
@@ -217,6 +223,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       execute(this::advance); // A connection that moves meanwhile runs a pass on its new loop.
     }
     return result != PushQueue.Result.REFUSED && !pushes.hasOverflowed();
+  }
+
+  @Override
+  public Exchange startBlocking(
+      CommandSpec spec, byte[][] words, Exchange attempt, Waiter.Factory factory) {
+    return blocker.startBlocking(spec, words, attempt, factory);
+  }
+
+  @Override
+  public boolean isBlocking() {
+    return blocker.isBlocking();
   }
 
   @Override
@@ -347,7 +364,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     do {
       backend.routeHeldRequests();
       writer.encodeReadyReplies(loop);
-    } while (readRequests());
+    } while (blocker.startDueStep(hasInputEnded) || readRequests());
     backend.flush();
     output.flush();
   }
@@ -416,6 +433,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     int commandCount = 0;
     while (commandCount < MAX_BATCH_COMMAND_COUNT
         && !session.isQuitting()
+        && !blocker.isBlocking()
         && flowControl.hasQueueCapacity()) {
       Exchange exchange =
           reader.readExchange(writer.getQueuedCount() == 0, lastProgressNanos, loop.getMetrics());
@@ -480,7 +498,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   private boolean mayMove() {
-    return session.isAuthenticated() && !session.isQuitting() && backend.mayMove();
+    return session.isAuthenticated()
+        && !session.isQuitting()
+        && !blocker.isBlocking()
+        && backend.mayMove();
   }
 
   private void moveToLoop(ConnectionLoop target) {
@@ -523,6 +544,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       backend.cancelRequests();
       loop.removeConnection(this);
     }
+    blocker.close();
     pushes.close();
     reader.discardInput();
     writer.discardReplies();

@@ -46,7 +46,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
     this.context = context;
     this.connection = connection;
     client = new ClientState(connection, context);
-    interpreter = new CommandInterpreter(client, () -> !isIdle());
+    interpreter = new CommandInterpreter(connection, client, () -> !isIdle());
     pipelineOrder = client.getPipelineOrder();
 
     forwarding = new ForwardingClient(client, connection::abort);
@@ -280,7 +280,9 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
     exchange.appendToSequence(client.getSequence());
-    if (context.mirror().offerRequest(exchange.getRequest(), exchange.getArrivalNanos())) {
+    // A blocking command would block the connection to the shadow.
+    if (!connection.isBlocking()
+        && context.mirror().offerRequest(exchange.getRequest(), exchange.getArrivalNanos())) {
       connection.getLoop().getMetrics().addCount(ConnectionCounter.REQUESTS_MIRRORED, 1);
     }
     router.addExchange(exchange);

@@ -29,7 +29,7 @@ class TransactionTest extends FrontendTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"NOSUCH", "GET", "GET a", "BLPOP b 0", "WATCH b", "MULTI", "HELLO 3"})
+  @ValueSource(strings = {"NOSUCH", "GET", "GET a", "PFADD b 0", "WATCH b", "MULTI", "HELLO 3"})
   void abortsAfterRefusedCommand(String command) throws IOException {
     var replies = client.callAll("MULTI", "SET b 1", command, "EXEC", "GET b");
 

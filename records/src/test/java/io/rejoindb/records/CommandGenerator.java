@@ -144,6 +144,9 @@ final class CommandGenerator {
       ZPOPMIN key count?
       ZPOPMAX key count?
       ZMPOP keys extreme popcount?
+      BZPOPMIN key key? timeout
+      BZPOPMAX key timeout
+      BZMPOP timeout keys extreme popcount?
       ZRANDMEMBER key everything
       ZSCAN key 0 COUNT 10000 scan? NOSCORES
       ZINTER keys algebra? algebra?
@@ -171,6 +174,11 @@ final class CommandGenerator {
       LMPOP keys side popcount?
       LMOVE key key side side
       RPOPLPUSH key key
+      BLPOP key key? timeout
+      BRPOP key timeout
+      BLMPOP timeout keys side popcount?
+      BLMOVE key key side side timeout
+      BRPOPLPUSH key key timeout
       LLEN key
       LINDEX key index
       LRANGE key index index
@@ -272,6 +280,7 @@ final class CommandGenerator {
           Map.entry("popcount", "COUNT count|COUNT count|COUNT|COUNT 1 X"),
           Map.entry("pivot", "BEFORE|AFTER|after|X"),
           Map.entry("lpos", "RANK index|RANK 2|RANK -2|COUNT count|MAXLEN count|X"),
+          Map.entry("timeout", "0|0|1.5|1e3|-1|x|1e19"),
           Map.entry("stream", "{t}a|{t}a|{t}a|{t}b|key"),
           Map.entry("group", "g|g|g|g:|" + "g".repeat(100)),
           Map.entry("consumer", "a|a|a:|b b|\u00ff|"),

@@ -187,7 +187,7 @@ class RecordCommandsTest extends ServingFixture {
     "IF other EXISTS, CROSSSLOT",
     "DO 1 FLUSHALL, ERR 'FLUSHALL' is not a command",
     "DO 2 RJ.TXN {o}, ERR 'RJ.TXN' is not a command",
-    "DO 3 BLPOP {o} 0, ERR unsupported command 'blpop': blocking commands are out of scope",
+    "DO 3 PFADD {o} 0, ERR unsupported command 'pfadd': HyperLogLogs are out of scope",
     "DO 9 INCR {o}, ERR the count of DO is 9",
     "DO 1 INCR, ERR wrong number of arguments",
     "DO 2 INCR {o} IF {o} EXISTS, ERR syntax error at 'IF'",

@@ -121,7 +121,7 @@ class ValkeyDifferentialTest extends ServingFixture {
           // Valkey counts the keys of an MSETEX with a time in the past until they are looked up.
           valkey.execute(splitWords("EXISTS " + CommandGenerator.KEYS.replace('|', ' ')));
         }
-        Reply expected = valkey.execute(splitWords(command));
+        Reply expected = executeWithoutBlocking(valkey, command);
         Reply actual = TestConnection.convertToResp3(executeWithTemporaryHold(command));
         if (!areEquivalent(name, expected, actual)) {
           differences.putIfAbsent(
@@ -134,6 +134,19 @@ class ValkeyDifferentialTest extends ServingFixture {
       }
     }
     assertThat(differences.values()).isEmpty();
+  }
+
+  /** The record service never blocks, and neither does Valkey within a transaction. */
+  private static Reply executeWithoutBlocking(ValkeyServer valkey, String command)
+      throws IOException {
+    if (!command.startsWith("B")) {
+      return valkey.execute(splitWords(command));
+    }
+    valkey.execute(splitWords("MULTI"));
+    Reply queuingReply = valkey.execute(splitWords(command));
+    return valkey.execute(splitWords("EXEC")) instanceof Reply.Array(List<Reply> replies)
+        ? replies.getFirst()
+        : queuingReply;
   }
 
   /** A write that turns out to be long runs on a snapshot, and so waits for the store. */

@@ -19,8 +19,10 @@ import io.rejoindb.resp.feed.RecordMirror;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.cluster.PortRange;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,12 +33,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Carries small and large sets, sorted sets and lists through every way in which data travels. */
+/**
+ * Carries small and large sets, sorted sets, lists and streams through every way in which data
+ * travels.
+ */
 class CollectionDurabilityTest {
   private static final int LARGE_COUNT = 12_000;
   private static final long EXPIRY_TIME = 4_000_000_000_000L;
   private static final List<String> KEYS =
-      List.of("{b}set", "{b}zset", "{b}list", "{c}set", "{c}zset", "{c}list");
+      List.of(
+          "{b}set", "{b}zset", "{b}list", "{b}stream", "{c}stream", "{c}set", "{c}zset", "{c}list");
 
   @RegisterExtension final Clusters clusters = new Clusters();
   private RejoinClient client;
@@ -61,6 +67,14 @@ class CollectionDurabilityTest {
     write("LINSERT", "{b}list", "BEFORE", "member-5", "inserted");
     write("ZPOPMIN", "{b}zset", 100);
     write("SPOP", "{b}set", 100);
+    write("XADD", "{b}stream", "MAXLEN", 11_000, "20000-0", "field", "large".repeat(100_000));
+    write("XDEL", "{b}stream", "5000-0");
+    for (String key : List.of("{b}stream", "{c}stream")) {
+      write("XGROUP", "CREATE", key, "workers", 0);
+      write("XREADGROUP", "GROUP", "workers", "first", "COUNT", 2, "STREAMS", key, ">");
+      write("XREADGROUP", "GROUP", "workers", "second", "COUNT", 300, "STREAMS", key, ">");
+      write("XACK", key, "workers", "1-0", "1010-0");
+    }
     write("PEXPIREAT", "{b}zset", EXPIRY_TIME);
     Cli.assertSucceeds("move-slots", "--config", configFile, "--slots", "3000-8000", "--to", 1);
     write("LPOP", "{b}list", 3);
@@ -120,6 +134,18 @@ class CollectionDurabilityTest {
     List<String> members =
         IntStream.range(first, end).mapToObj(number -> "member-" + number).toList();
     write(Stream.concat(Stream.of("SADD", tag + "set"), members.stream()).toArray());
+    List<Object> transaction = new ArrayList<>(List.of("RJ.TXN", tag));
+    members.forEach(member ->
+        transaction.addAll(
+            List.of(
+                "DO",
+                5,
+                "XADD",
+                tag + "stream",
+                first == 0 ? String.valueOf(transaction.size() / 7 + 1) : "*",
+                "field",
+                member)));
+    write(transaction.toArray());
     write(Stream.concat(Stream.of("RPUSH", tag + "list"), members.stream()).toArray());
     write(
         Stream.concat(
@@ -159,6 +185,15 @@ class CollectionDurabilityTest {
           record.elements().stream().map(element -> new String(element, UTF_8));
       contents.put(key, (record.type().equals("set") ? elements.sorted() : elements).toList());
     }
+    for (String key : List.of("{b}stream", "{c}stream")) {
+      Reply state =
+          reader.execute(
+              Command.read(
+                  encodeWords(
+                      "RJ.TXN", key, "DO", 6, "XINFO", "STREAM", key, "FULL", "COUNT", 1_000)));
+      assertThat(state.toString()).contains("workers", "second");
+      contents.put("groups of " + key, List.of(state.toString()));
+    }
     return contents;
   }
 
@@ -175,6 +210,19 @@ class CollectionDurabilityTest {
     Stream<Map.Entry<String, String>> elements = new TreeMap<>(record.fields()).entrySet().stream();
     return switch (record.value()) {
       case "set" -> elements.map(Map.Entry::getKey).toList();
+      case "stream" ->
+          elements
+              .filter(element -> Character.isDigit(element.getKey().charAt(0)))
+              .sorted(
+                  Comparator.comparing(
+                      element -> new BigDecimal(element.getKey().replace('-', '.'))))
+              .flatMap(entry ->
+                  Stream.of(
+                      entry.getKey(),
+                      "1",
+                      "field",
+                      entry.getValue().replaceFirst("5:field\\d+:", "")))
+              .toList();
       case "list" -> elements.map(Map.Entry::getValue).toList();
       default ->
           elements

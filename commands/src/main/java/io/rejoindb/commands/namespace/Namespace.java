@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * One database of a keyspace that lives in one slot. Its key {@code k} is stored as {@code
@@ -155,7 +156,8 @@ public final class Namespace {
         replaceAfterKey(arguments, replacements);
         yield this::mapRangeReply;
       }
-      case "lmpop", "zmpop" -> this::mapPopReply;
+      case "lmpop", "zmpop", "blmpop", "bzmpop", "blpop", "brpop", "bzpopmin", "bzpopmax" ->
+          this::mapPopReply;
       case "xread", "xreadgroup" -> this::mapStreamsReply;
       case "copy" -> {
         replaceTargetDatabase(arguments, replacements);
@@ -193,7 +195,9 @@ public final class Namespace {
 
   private Reply mapPopReply(Reply reply) {
     return reply instanceof Reply.Array(List<Reply> fields)
-        ? Reply.array(removePrefix(fields.get(0)), fields.get(1))
+        ? Reply.array(
+            Stream.concat(Stream.of(removePrefix(fields.getFirst())), fields.stream().skip(1))
+                .toList())
         : reply;
   }
 

@@ -17,6 +17,12 @@ import java.util.function.Consumer;
 public record ArgumentPositions(int first, int last, int step, int countIndex) {
   public static final ArgumentPositions NONE = new ArgumentPositions(0, 0, 0, 0);
 
+  /** The keys of {@code BLPOP}, which a timeout follows. */
+  static final ArgumentPositions BEFORE_TIMEOUT = between(1, -2);
+
+  /** The keys of {@code BLMPOP}, which follow a timeout and their number. */
+  static final ArgumentPositions AFTER_TIMEOUT_AND_COUNT = new ArgumentPositions(3, 3, 1, 2);
+
   public static ArgumentPositions at(int index) {
     return between(index, index);
   }

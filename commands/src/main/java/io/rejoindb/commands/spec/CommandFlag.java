@@ -14,6 +14,8 @@ public enum CommandFlag {
   SPANS_GROUP,
   /** It runs a Lua script, which may use any key in the slot of those that it names. */
   RUNS_SCRIPT,
+  /** Outside a transaction, it waits for elements; see {@link BlockingCall}. */
+  BLOCKING,
   /** {@code MULTI} cannot queue it. */
   NO_MULTI,
   /** Neither {@code RJ.TXN} nor {@code RJ.ONCE} can run it, although it has a key. */

@@ -18,6 +18,7 @@ public final class CommandSpecs {
   public static final CommandSpec WATCH = get("watch");
   public static final CommandSpec SCAN = get("scan");
   public static final CommandSpec CHANGES = get("rj.changes");
+  public static final CommandSpec WAIT = get("rj.wait");
   public static final CommandSpec ONCE = get("rj.once");
   public static final CommandSpec TXN = get("rj.txn");
 

@@ -19,6 +19,11 @@ final class ListSpecs {
     group.addWrite("lmove", 5).setKeys(ArgumentPositions.between(1, 2));
     group.addWrite("rpoplpush", 3).setKeys(ArgumentPositions.between(1, 2));
     group.addWrite("lmpop", -4).setKeys(ArgumentPositions.afterCount(1));
+    group.addBlockingWrite("blpop", -3, ArgumentPositions.BEFORE_TIMEOUT);
+    group.addBlockingWrite("brpop", -3, ArgumentPositions.BEFORE_TIMEOUT);
+    group.addBlockingWrite("blmove", 6, ArgumentPositions.between(1, 2));
+    group.addBlockingWrite("brpoplpush", 4, ArgumentPositions.between(1, 2));
+    group.addBlockingWrite("blmpop", -5, ArgumentPositions.AFTER_TIMEOUT_AND_COUNT);
     for (String name : List.of("lpush", "rpush", "lpushx", "rpushx")) {
       group.addWrite(name, -3).setValues(ArgumentPositions.from(2, 1));
     }

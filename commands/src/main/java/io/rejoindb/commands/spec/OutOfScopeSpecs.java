@@ -9,10 +9,6 @@ final class OutOfScopeSpecs {
 
   static List<CommandSpec> createSpecs() {
     List<CommandSpec> specs = new ArrayList<>();
-    addGroup(
-        specs,
-        "blocking commands",
-        "blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin");
     addGroup(specs, "sorting commands", "sort sort_ro");
     addGroup(
         specs,

@@ -26,6 +26,9 @@ final class SortedSetSpecs {
     group.addWrites(-4, "zadd");
     group.addWrite("zmpop", -4).setKeys(ArgumentPositions.afterCount(1));
     group.addWrite("zrangestore", -5).setKeys(ArgumentPositions.between(1, 2));
+    group.addBlockingWrite("bzpopmin", -3, ArgumentPositions.BEFORE_TIMEOUT);
+    group.addBlockingWrite("bzpopmax", -3, ArgumentPositions.BEFORE_TIMEOUT);
+    group.addBlockingWrite("bzmpop", -5, ArgumentPositions.AFTER_TIMEOUT_AND_COUNT);
     for (String name : List.of("zinter", "zunion", "zdiff")) {
       group.addRead(name, -3).setKeys(ArgumentPositions.afterCount(1));
       group.addWrite(name + "store", -4).setKeys(DESTINATION_AND_SOURCES);

@@ -22,6 +22,11 @@ final class SpecGroup {
     return addRead(name, arity).addFlags(CommandFlag.WRITE);
   }
 
+  /** Adds the blocking form of a pop, whose keys are at {@code keys}. */
+  void addBlockingWrite(String name, int arity, ArgumentPositions keys) {
+    addWrite(name, arity).setKeys(keys).addFlags(CommandFlag.BLOCKING);
+  }
+
   /** Adds a read of one key for each of {@code names}. */
   void addReads(int arity, String... names) {
     Arrays.stream(names).forEach(name -> addRead(name, arity));

@@ -1,8 +1,10 @@
 package io.rejoindb.connection.backend;
 
+import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.connection.loop.ConnectionLoop;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
 
 /**
@@ -31,6 +33,18 @@ public interface Connection {
    * @return false if the connection is closing, and takes no more messages
    */
   boolean push(PushMessage message);
+
+  /**
+   * Returns the first exchange of a command that may block, for {@link Backend#interpretCommand}
+   * outside a transaction. The connection interprets {@code words} again for each further attempt.
+   *
+   * @param attempt the exchange that executes the command once
+   */
+  Exchange startBlocking(
+      CommandSpec spec, byte[][] words, Exchange attempt, Waiter.Factory factory);
+
+  /** Returns whether the latest exchange belongs to a command that may block. */
+  boolean isBlocking();
 
   /** Schedules a pass after the memory budget has granted what the back end waited for. */
   void onMemoryAvailable();

@@ -39,6 +39,8 @@ final class ClientCommands {
                 LocalCommand.Kind.NO_TRANSACTION,
                 ClientCommands::executeClientList)
             .requireAdministrator(),
+        LocalCommand.<C>create("client|unblock", -3, ClientCommands::executeUnblock)
+            .requireAdministrator(),
         LocalCommand.createNoOp("client|no-evict", 3),
         LocalCommand.createNoOp("client|no-touch", 3));
   }
@@ -75,6 +77,23 @@ final class ClientCommands {
   private static Reply executeCapa(CommandContext client, LocalArguments arguments) {
     client.addCapabilities(arguments.getKeywordsFrom(2));
     return Reply.OK;
+  }
+
+  private static Reply executeUnblock(CommandContext client, LocalArguments arguments) {
+    String reason = arguments.getCount() == 3 ? "timeout" : arguments.getKeyword(3);
+    if (arguments.getCount() > 4 || !(reason.equals("timeout") || reason.equals("error"))) {
+      return Reply.error("ERR CLIENT UNBLOCK reason should be TIMEOUT or ERROR");
+    }
+    OptionalLong id = arguments.parseLong(2);
+    if (id.isEmpty()) {
+      return Errors.NOT_AN_INTEGER;
+    }
+    Reply reply =
+        reason.equals("error")
+            ? Reply.error("UNBLOCKED client unblocked via CLIENT UNBLOCK")
+            : Reply.NULL_ARRAY;
+    return Reply.integer(
+        client.getConnectionContext().sessions().tryUnblockSession(id.getAsLong(), reply) ? 1 : 0);
   }
 
   private static Reply executeInfo(CommandContext client) {

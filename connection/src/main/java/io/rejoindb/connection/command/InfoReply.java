@@ -33,7 +33,7 @@ public final class InfoReply {
         "Clients",
         "connected_clients:" + context.loops().getConnectionCount(),
         "maxclients:" + context.options().maxConnectionCount(),
-        "blocked_clients:0");
+        "blocked_clients:" + context.sessions().getBlockedCount());
     addLines(
         "Memory",
         "used_memory:" + (runtime.totalMemory() - runtime.freeMemory()),

@@ -27,6 +27,7 @@ public final class ReplyWriter implements PendingReplies {
 
   private final Channel channel;
   private final Backend backend;
+  private final CommandBlocker blocker;
   private final PushQueue pushes;
   private final OutputQueue output;
 
@@ -56,12 +57,14 @@ public final class ReplyWriter implements PendingReplies {
   public ReplyWriter(
       Channel channel,
       Backend backend,
+      CommandBlocker blocker,
       PushQueue pushes,
       OutputQueue output,
       Consumer<Exchange> onReplyAwaited,
       Runnable onSliceEncoded) {
     this.channel = channel;
     this.backend = backend;
+    this.blocker = blocker;
     this.pushes = pushes;
     this.output = output;
 
@@ -123,6 +126,10 @@ public final class ReplyWriter implements PendingReplies {
         reply = backend.finishReply(head, reply);
         if (reply == null) {
           return;
+        }
+        if (blocker.consumeReply(head, reply)) {
+          exchanges.remove().release();
+          continue;
         }
         nowNanos = nowNanos == 0 ? System.nanoTime() : nowNanos;
         recordReply(head, reply, nowNanos - head.getArrivalNanos(), loop);

@@ -86,9 +86,15 @@ public class Exchange {
    * Makes this the latest exchange of {@code session}, and the owner of {@code commandReservation}.
    */
   public final void admit(ClientSession session, long nowNanos, Reservation commandReservation) {
-    version = session.getVersion();
-    arrivalNanos = nowNanos;
     session.recordCommand(command, nowNanos);
+    takeReservation(session.getVersion(), nowNanos, commandReservation);
+  }
+
+  /** Like {@link #admit}, for a further exchange of a command that has been admitted. */
+  public final void takeReservation(
+      RespVersion replyVersion, long nowNanos, Reservation commandReservation) {
+    version = replyVersion;
+    arrivalNanos = nowNanos;
     reservation = commandReservation;
     if (reply != null) {
       reply = replyMapper != null ? mapReply(reply) : reserveLocalReply(reply);

@@ -20,8 +20,13 @@ public record PushMessage(Reply.PreEncoded encoded) {
             RespEncoder.encodeToBytes(array, RespVersion.RESP2), encodePush(array)));
   }
 
+  /** Like {@link #of}, for a router, which gets a push in RESP2 too. */
+  public static PushMessage ofRouterMessage(Reply... elements) {
+    return new PushMessage(encodeInAllVersions(Reply.array(elements)));
+  }
+
   /** Encodes {@code array} as a push in RESP2 too, for a client that has asked for that. */
-  public static Reply encodeInAllVersions(Reply array) {
+  public static Reply.PreEncoded encodeInAllVersions(Reply array) {
     byte[] push = encodePush(array);
     return new Reply.PreEncoded(push, push);
   }

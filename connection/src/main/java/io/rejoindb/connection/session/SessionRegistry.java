@@ -6,8 +6,10 @@ import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +25,9 @@ public final class SessionRegistry {
   /** A reply enters the memory budget once it is complete, so this bounds those that are not. */
   private final Semaphore reportPermits = new Semaphore(MAX_PENDING_REPORT_COUNT);
 
+  /** Ends the command of each blocked session with a reply, by the id of the session. */
+  private final Map<Long, Consumer<Reply>> unblockersById = new ConcurrentHashMap<>();
+
   public SessionRegistry(ConnectionLoops loops) {
     this.loops = loops;
   }
@@ -37,6 +42,28 @@ public final class SessionRegistry {
 
   public @Nullable ClientSession findSession(long id) {
     return sessionsById.get(id);
+  }
+
+  /** {@code unblocker} may be called on any thread. */
+  public void addBlockedSession(ClientSession session, Consumer<Reply> unblocker) {
+    unblockersById.put(session.getId(), unblocker);
+  }
+
+  public void removeBlockedSession(ClientSession session) {
+    unblockersById.remove(session.getId());
+  }
+
+  public int getBlockedCount() {
+    return unblockersById.size();
+  }
+
+  /** Ends the blocked command of the session {@code id} with {@code reply}, if there is one. */
+  public boolean tryUnblockSession(long id, Reply reply) {
+    Consumer<Reply> unblocker = unblockersById.remove(id);
+    if (unblocker != null) {
+      unblocker.accept(reply);
+    }
+    return unblocker != null;
   }
 
   /** Returns the sessions in the order of their ids. */

@@ -1,11 +1,14 @@
 package io.rejoindb.frontend.command;
 
+import io.rejoindb.commands.spec.BlockingCall;
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalInterpreter;
 import io.rejoindb.connection.metrics.CommandId;
@@ -31,14 +34,17 @@ public final class CommandInterpreter {
 
   private final ClientState client;
   private final LocalInterpreter<ClientState> local;
+  private final WaitInterpreter waits;
   private final Topology topology;
   private final BooleanSupplier hasUnfinishedRequests;
 
-  public CommandInterpreter(ClientState client, BooleanSupplier hasUnfinishedRequests) {
+  public CommandInterpreter(
+      Connection connection, ClientState client, BooleanSupplier hasUnfinishedRequests) {
 
     this.hasUnfinishedRequests = hasUnfinishedRequests;
     this.client = client;
     local = new LocalInterpreter<>(ReplicaCommands.TABLE, client);
+    waits = new WaitInterpreter(connection, client.getContext().requests().getWaitQueues());
     this.topology = client.getContext().topology();
   }
 
@@ -109,10 +115,37 @@ public final class CommandInterpreter {
       }
       return command.isWrite() ? rejectWrite(error) : local.rejectCommand(error);
     }
+    if (command.equals(CommandSpecs.WAIT)) {
+      return interpretWait(arguments, slot);
+    }
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
-    return client.getTransaction().isOpen()
-        ? client.getTransaction().queueCommand(request, request.getSizeBytes())
-        : new RecordExchange(request);
+    if (client.getTransaction().isOpen()) {
+      return client.getTransaction().queueCommand(request, request.getSizeBytes());
+    }
+    RecordExchange exchange = new RecordExchange(request);
+    // A router waits with RJ.WAIT, since its other requests share the connection.
+    return command.hasFlag(CommandFlag.BLOCKING) && !client.isRouter()
+        ? waits.startBlocking(command, arguments, exchange)
+        : exchange;
+  }
+
+  /** A waiter can delay others, so it needs the role of its command. */
+  private Exchange interpretWait(byte[][] arguments, int slot) {
+    if (client.getTransaction().isOpen()) {
+      return local.rejectWithinTransaction(CommandSpecs.WAIT.getName());
+    }
+    try {
+      BlockingCall call = BlockingCall.parseWait(arguments);
+      Reply error =
+          call == null
+              ? null
+              : local.findAccessError(call.spec().getRequiredRole(), call.spec().getName());
+      return error != null
+          ? local.rejectCommand(error)
+          : waits.interpretWait(arguments, slot, call);
+    } catch (CommandException invalid) {
+      return local.rejectCommand(invalid.toReply());
+    }
   }
 
   /** A cursor stays with its group, also if the slot of the command's key has moved. */

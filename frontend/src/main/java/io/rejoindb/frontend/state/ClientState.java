@@ -105,6 +105,13 @@ public final class ClientState implements CommandContext, PipelineOrder.Client {
     acceptsFeedProgress |= capabilities.contains("feed-progress");
   }
 
+  /**
+   * Returns whether the connection belongs to a gateway or the Java client, whose calls share it.
+   */
+  public boolean isRouter() {
+    return sequence.isMultiplexed() || watermarkPusher != null;
+  }
+
   /** Returns the watermark that must precede the next reply to a request, or null. */
   public @Nullable Reply pollWatermarkMessage() {
     return watermarkPusher != null && sessionCheck.hasPassed()

@@ -2,6 +2,7 @@ package io.rejoindb.gateway.command;
 
 import io.rejoindb.commands.namespace.KeyedCommand;
 import io.rejoindb.commands.namespace.Namespace;
+import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
@@ -56,6 +57,16 @@ public final class RequestPlanner {
       throw createCrossSlotError();
     }
     return new SplitRequest(spec, command.words());
+  }
+
+  /** Returns {@code call} as the replicas get it. */
+  public BlockingCall rewriteCall(BlockingCall call) {
+    return new BlockingCall(
+        call.spec(), rewriteCommand(call.spec(), call.words()).words(), call.timeoutMillis());
+  }
+
+  public static ClientRequest planWait(int slot, byte[][] words) {
+    return new SlotRequest(slot, SlotCommand.Kind.WAIT, words, UnaryOperator.identity());
   }
 
   /** Checks that {@code MULTI} can queue a command. */

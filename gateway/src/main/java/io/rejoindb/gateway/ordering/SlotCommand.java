@@ -13,6 +13,8 @@ public final class SlotCommand {
   public enum Kind {
     READ(false, true),
     WRITE(true, true),
+    /** {@code RJ.WAIT}, which is quick, but which no batch can run. */
+    WAIT(false, false),
     UNBATCHED_READ(false, false),
     UNBATCHED_WRITE(true, false);
 
@@ -32,8 +34,8 @@ public final class SlotCommand {
       return isWrite;
     }
 
-    public boolean isBatchable() {
-      return isBatchable;
+    public boolean isQuick() {
+      return isBatchable || this == WAIT;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
@@ -8,6 +9,7 @@ import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.backend.Waiter;
 import io.rejoindb.connection.command.CommandContext;
 import io.rejoindb.connection.command.LocalInterpreter;
 import io.rejoindb.connection.metrics.CommandId;
@@ -105,7 +107,11 @@ public final class GatewayBackend implements Backend, CommandContext {
     }
     try {
       if (!transaction.isOpen()) {
-        return new PlannedExchange(planner.planCommand(spec, words), selectUpstream(), null);
+        Exchange exchange =
+            new PlannedExchange(planner.planCommand(spec, words), selectUpstream(), null);
+        return spec.hasFlag(CommandFlag.BLOCKING)
+            ? connection.startBlocking(spec, words, exchange, this::createWaiter)
+            : exchange;
       }
       RequestPlanner.checkQueueable(spec, words);
       return transaction.queueCommand(
@@ -113,6 +119,14 @@ public final class GatewayBackend implements Backend, CommandContext {
     } catch (CommandException refusal) {
       return localInterpreter.rejectCommand(refusal.toReply());
     }
+  }
+
+  private Waiter createWaiter(Runnable onWake) {
+    return new RemoteWaiter(
+        engines.getEngine(session.findCredential(), session.getVersion()),
+        planner,
+        request -> new PlannedExchange(request, selectUpstream(), null),
+        onWake);
   }
 
   private Upstream selectUpstream() {

@@ -41,7 +41,7 @@ public final class LoopEngines {
     public Call submitCall(
         byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback) {
       return new EngineCall(
-          kind.isBatchable()
+          kind.isQuick()
               ? engine.submit(words, slot, kind.isWrite(), callback)
               : engine.submitLarge(words, slot, kind.isWrite(), callback));
     }
@@ -65,6 +65,10 @@ public final class LoopEngines {
 
   Upstream getUpstream(@Nullable Credential credential, RespVersion version) {
     return upstreams.computeIfAbsent(new EngineKey(credential, version), this::createUpstream);
+  }
+
+  RoutingEngine getEngine(@Nullable Credential credential, RespVersion version) {
+    return ((EngineUpstream) getUpstream(credential, version)).engine;
   }
 
   RandomGenerator getRandom() {

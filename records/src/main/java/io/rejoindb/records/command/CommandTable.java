@@ -13,8 +13,8 @@ public final class CommandTable {
   private CommandTable() {}
 
   /**
-   * Returns the command with {@code spec}, which must be supported. {@code WATCH} and {@code
-   * RJ.CHANGES} have no handler, because they need more than a keyspace.
+   * Returns the command with {@code spec}, which must be supported. {@code WATCH}, {@code RJ.WAIT}
+   * and {@code RJ.CHANGES} have no handler, because they need more than a keyspace.
    */
   public static Command get(CommandSpec spec) {
     return HANDLERS.getCommand(spec);

@@ -14,11 +14,13 @@ import io.rejoindb.records.execution.session.CommittedState;
 import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.execution.session.SessionContext;
+import io.rejoindb.records.execution.session.WaitQueues;
 import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.Request;
+import io.rejoindb.records.routing.RequestRouter;
 import io.rejoindb.store.SnapshotPin;
 import io.rejoindb.store.StoreException;
 import io.rejoindb.store.StoreLease;
@@ -41,6 +43,7 @@ public final class RequestService {
   private final TaskLoop writerLoop;
   private final Workers workers;
   private final Consumer<Throwable> failureHandler;
+  private final WaitQueues waitQueues = new WaitQueues();
   private volatile @Nullable ActiveSession activeSession;
   private volatile @Nullable CommittedState endedState;
   private Consumer<WriterHandle> writerListener = _ -> {};
@@ -94,10 +97,12 @@ public final class RequestService {
                 applySignal,
                 new OwnershipCache(),
                 new CommittedState(session),
+                waitQueues,
                 writerLoop,
                 workers,
                 onFailure),
             writerListener);
+    waitQueues.releaseAllWaiters();
     activeSession = started;
     started.executor.start();
   }
@@ -110,6 +115,7 @@ public final class RequestService {
         endedState = ended.context.committed();
       }
       activeSession = null;
+      waitQueues.releaseAllWaiters();
       ended.executor.stop();
       ended.context.applySignal().close();
       ended.context.store().releaseCache();
@@ -199,6 +205,10 @@ public final class RequestService {
     return CompletableFuture.supplyAsync(
         () -> tryEncodeSlice(pin, encoding),
         task -> workers.executeTask(Workers.Pool.REPLY_SLICES, task));
+  }
+
+  public WaitQueues getWaitQueues() {
+    return waitQueues;
   }
 
   public ServingPort getPort() {

@@ -1,15 +1,20 @@
 package io.rejoindb.records.request;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.CommandSizes;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.records.command.CommandTable;
 import io.rejoindb.records.command.FeedCommand;
+import io.rejoindb.records.command.WaitCommand;
+import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.feed.FeedRequest;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.keyspace.KeyspaceReader;
@@ -136,6 +141,15 @@ public final class Request {
             CommandSizes.estimateHeapBytes(arguments));
     request.feedRequest = feedRequest;
     return request;
+  }
+
+  /** Creates the read within {@code RJ.WAIT}; see {@link WaitCommand#create}. */
+  public static Request ofWait(
+      byte[] key, int slot, @Nullable BlockingCall call, BitSet eligibleKeys) {
+    return of(
+        WaitCommand.create(call, eligibleKeys),
+        new byte[][] {CommandSpecs.WAIT.getName().getBytes(US_ASCII), key},
+        slot);
   }
 
   /** Creates the request for {@code EXEC}; see {@link RequestBody#createTransaction}. */

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Draws commands on lists, sets and sorted sets. Members are long, so that a few dozen make a rank
- * tree of several levels.
+ * Draws commands on lists, sets, sorted sets and streams. Members are long, so that a few dozen
+ * make a rank tree of several levels.
  */
 final class CollectionCommands {
-  /** The keys start with l for a list, e for a set and z for a sorted set. */
-  static final List<String> KEY_NAMES = List.of("l0", "l1", "e0", "e1", "z0", "z1");
+  /** The keys start with l for a list, e for a set, z for a sorted set and x for a stream. */
+  static final List<String> KEY_NAMES = List.of("l0", "l1", "e0", "e1", "z0", "z1", "x0", "x1");
 
   private static final int MEMBER_COUNT = 150;
   private static final List<String> READ_TEMPLATES =
@@ -21,6 +21,8 @@ final class CollectionCommands {
           "SCARD e",
           "SISMEMBER e member",
           "SMEMBERS e",
+          "XLEN x",
+          "XRANGE x - +",
           "ZCARD z",
           "ZRANK z member",
           "ZRANGE z 0 -1 WITHSCORES");
@@ -40,6 +42,12 @@ final class CollectionCommands {
           "ZADD z scored",
           "ZREM z members",
           "ZREMRANGEBYRANK z index index",
+          "XADD x 1-* field member",
+          "XADD x 1-* field member",
+          "XADD x MAXLEN 20 1-* field member",
+          "XDEL x id",
+          "XTRIM x MAXLEN index",
+          "COPY x0 x1 REPLACE",
           "RENAME l0 l1",
           "RENAME z1 z0",
           "COPY e0 e1 REPLACE",
@@ -58,8 +66,9 @@ final class CollectionCommands {
     for (String word :
         random.drawElement(isWrite ? WRITE_TEMPLATES : READ_TEMPLATES).split(" ", -1)) {
       switch (word) {
-        case "l", "e", "z" -> words.add(partition + word + random.nextInt(2));
+        case "l", "e", "z", "x" -> words.add(partition + word + random.nextInt(2));
         case "index" -> words.add(Integer.toString(random.nextInt(30)));
+        case "id" -> words.add("1-" + random.nextInt(30));
         case "member" -> words.add(formatMember(random.nextInt(MEMBER_COUNT)));
         case "members", "scored" -> addMembers(words, word.equals("scored"));
         default -> words.add(KEY_NAMES.contains(word) ? partition + word : word);

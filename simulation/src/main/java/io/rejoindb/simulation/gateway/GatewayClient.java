@@ -34,11 +34,11 @@ final class GatewayClient implements SimulatedChannel.RemoteEnd {
   private boolean isReadScheduled;
   private boolean isClosed;
 
-  GatewayClient(int id, Environment environment, SimulatedGateway gateway) {
+  GatewayClient(int id, Environment environment, SimulatedGateway gateway, boolean mayBeSlow) {
     this.id = id;
     this.environment = environment;
     random = environment.random().fork();
-    isSlow = random.drawChance(0.3);
+    isSlow = mayBeSlow && random.drawChance(0.3);
     channel = gateway.acceptConnection(this, isSlow ? 4 << 10 : 1 << 20);
     if (random.nextBoolean()) {
       addCommand(_ -> {}, "HELLO", "3");

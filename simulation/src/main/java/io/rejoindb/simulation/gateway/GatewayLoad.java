@@ -19,9 +19,9 @@ import java.util.function.BooleanSupplier;
 /** The clients of one gateway, from the creation of their keys to the checks of the result. */
 public final class GatewayLoad {
   /** Outlasts every fault, so that no request may fail. */
-  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
+  static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final long REPLY_TIMEOUT = 150 * SECOND;
+  static final long REPLY_TIMEOUT = 150 * SECOND;
   private static final int MAX_PENDING_COUNT = 80;
   private static final int MAX_OPERATION_COUNT = 1_500;
   private static final long REDUCED_INTERVAL = 100 * MILLISECOND;
@@ -115,16 +115,15 @@ public final class GatewayLoad {
 
   public void requireReleasedResources() {
     clients.forEach(GatewayClient::close);
-    if (!loop.runUntil(gateway::hasReleasedResources, REPLY_TIMEOUT)) {
-      throw new Violation("GatewayReleasesResources", "a connection or its memory is left");
-    }
+    gateway.requireReleasedResources();
   }
 
   private void sendPipeline() {
     clients.removeIf(GatewayClient::isClosed);
     int index = random.nextInt(clientCount);
     if (index >= clients.size()) {
-      clients.add(new GatewayClient(++connectionCount, environment, gateway));
+      clients.add(
+          new GatewayClient(++connectionCount, environment, gateway, /* mayBeSlow= */ true));
     }
     GatewayClient client = clients.get(Math.min(index, clients.size() - 1));
     if (client.getPendingCount() < MAX_PENDING_COUNT) {
@@ -141,7 +140,8 @@ public final class GatewayLoad {
   }
 
   private Reply executeCommand(String... words) {
-    GatewayClient client = new GatewayClient(++connectionCount, environment, controlGateway);
+    GatewayClient client =
+        new GatewayClient(++connectionCount, environment, controlGateway, /* mayBeSlow= */ true);
     List<Reply> replies = new ArrayList<>();
     client.addCommand(replies::add, words);
     client.flush();

@@ -20,6 +20,7 @@ import io.rejoindb.gateway.session.GatewaySettings;
 import io.rejoindb.gateway.session.LoopEngines;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.serving.GroupLinks;
 import io.rejoindb.simulation.serving.LoopHost;
 import io.rejoindb.simulation.serving.ServingHost;
@@ -97,7 +98,13 @@ final class SimulatedGateway implements LoopHost, EngineHost {
     return channel;
   }
 
-  boolean hasReleasedResources() {
+  void requireReleasedResources() {
+    if (!environment.loop().runUntil(this::hasReleasedResources, GatewayLoad.REPLY_TIMEOUT)) {
+      throw new Violation("GatewayReleasesResources", "a connection or its memory is left");
+    }
+  }
+
+  private boolean hasReleasedResources() {
     return context.loops().getConnectionCount() == 0
         && context.memoryBudget().getReservedBytes() == 0;
   }

@@ -48,13 +48,7 @@ final class CollectionModel {
   private CollectionModel(ModelExecution model, String key, String type) {
     this.model = model;
     this.key = key;
-    ModelRecord record = model.findRecord(key);
-    ModelCollection found =
-        record == null ? new ModelCollection(type, List.of(), Map.of()) : record.collection();
-    if (found == null || !found.type().equals(type)) {
-      throw new ModelError("WRONGTYPE");
-    }
-    original = found;
+    original = ModelCollection.findOrCreate(model, key, type);
     elements = new ArrayList<>(original.elements());
     scores = new HashMap<>(original.scores());
   }

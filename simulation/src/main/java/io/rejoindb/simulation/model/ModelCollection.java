@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A list, a set or a sorted set. Immutable.
+ * A list, a set, a sorted set or a stream. Immutable.
  *
  * @param type as {@code TYPE} replies it
  * @param elements in the order of their ranks
- * @param scores by member; empty unless it is a sorted set
+ * @param scores by member; empty for a list or a set
  */
 record ModelCollection(String type, List<String> elements, Map<String, Long> scores) {
   /** The members of a set, in any order. */
@@ -23,6 +23,17 @@ record ModelCollection(String type, List<String> elements, Map<String, Long> sco
     }
   }
 
+  /** Returns the collection at {@code key}, or an empty one. Throws for another type. */
+  static ModelCollection findOrCreate(ModelExecution model, String key, String type) {
+    ModelRecord record = model.findRecord(key);
+    ModelCollection found =
+        record == null ? new ModelCollection(type, List.of(), Map.of()) : record.collection();
+    if (found == null || !found.type().equals(type)) {
+      throw new ModelError("WRONGTYPE");
+    }
+    return found;
+  }
+
   /** Returns the reply of {@code SMEMBERS}, {@code ZRANGE WITHSCORES} or {@code LRANGE}. */
   ReplyPattern toPattern() {
     return type.equals("set")
@@ -31,6 +42,9 @@ record ModelCollection(String type, List<String> elements, Map<String, Long> sco
   }
 
   private ReplyPattern createElementPattern(String element) {
+    if (type.equals(StreamModel.TYPE)) {
+      return StreamModel.createEntryPattern(element);
+    }
     Long score = scores.get(element);
     return score == null
         ? ReplyPattern.ofText(element)

@@ -49,6 +49,9 @@ public final class ModelExecution {
       if (KeyModel.NAMES.contains(name)) {
         return KeyModel.executeCommand(this, name, words);
       }
+      if (StreamModel.NAMES.contains(name)) {
+        return StreamModel.executeCommand(this, name, words);
+      }
       if (CollectionModel.NAMES.contains(name)) {
         return CollectionModel.executeCommand(this, name, words);
       }

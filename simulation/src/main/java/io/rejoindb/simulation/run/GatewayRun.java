@@ -11,6 +11,7 @@ import io.rejoindb.simulation.control.InitCommand;
 import io.rejoindb.simulation.control.MoveOperator;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultMix;
+import io.rejoindb.simulation.gateway.BlockingLoad;
 import io.rejoindb.simulation.gateway.GatewayLoad;
 import io.rejoindb.simulation.gateway.ReplicaNetwork;
 import io.rejoindb.simulation.invariant.Checkers;
@@ -49,27 +50,11 @@ final class GatewayRun {
   }
 
   Verdict execute() {
-    links.listGroups().forEach(this::startGroup);
-    requireConvergence();
-    ballots.start();
-    ballots.requireConfirmation();
+    startGroups();
     GatewayLoad load = new GatewayLoad(environment, network);
     load.createKeys();
 
-    MoveOperator operator = new MoveOperator(environment, links);
-    load.start();
-    operator.start();
-    network.startFaults();
-    injectors.forEach(FaultInjector::start);
-    for (int count = random.nextInt(MAX_FAULT_COUNT) + 1; count > 0; count--) {
-      random.drawElement(injectors).runUntilNextFault();
-    }
-    load.stop();
-    operator.stop();
-    network.stopFaults();
-    injectors.forEach(FaultInjector::stop);
-    requireConvergence();
-    endMoves(operator);
+    runFaults(load::start, load::stop);
     load.checkHistory();
 
     MoveOperator flushOperator = new MoveOperator(environment, links);
@@ -77,6 +62,39 @@ final class GatewayRun {
     load.flushDuringMoves(() -> endMoves(flushOperator));
     load.requireReleasedResources();
     return Verdict.CONVERGED;
+  }
+
+  Verdict executeBlocking() {
+    startGroups();
+    BlockingLoad load = new BlockingLoad(environment, network);
+    runFaults(load::start, load::stopProducers);
+    load.checkDeliveries();
+    load.checkWaitOrder();
+    return Verdict.CONVERGED;
+  }
+
+  private void startGroups() {
+    links.listGroups().forEach(this::startGroup);
+    requireConvergence();
+    ballots.start();
+    ballots.requireConfirmation();
+  }
+
+  private void runFaults(Runnable loadStarter, Runnable loadStopper) {
+    MoveOperator operator = new MoveOperator(environment, links);
+    loadStarter.run();
+    operator.start();
+    network.startFaults();
+    injectors.forEach(FaultInjector::start);
+    for (int count = random.nextInt(MAX_FAULT_COUNT) + 1; count > 0; count--) {
+      random.drawElement(injectors).runUntilNextFault();
+    }
+    loadStopper.run();
+    operator.stop();
+    network.stopFaults();
+    injectors.forEach(FaultInjector::stop);
+    requireConvergence();
+    endMoves(operator);
   }
 
   private void startGroup(GroupId id) {

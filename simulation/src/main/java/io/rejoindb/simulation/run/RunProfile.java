@@ -18,14 +18,16 @@ public enum RunProfile {
   /** The same, with an archiver, backups and restores. */
   BACKUPS,
 
-  /** Heavy load on lists, sets and sorted sets. Every third seed has moves and backups. */
+  /** Heavy load on lists, sets, sorted sets and streams. Every third seed has moves and backups. */
   COLLECTIONS,
 
   /** Heavy load with Lua scripts. Every third seed has moves and backups. */
   SCRIPTS,
 
   /** Groups between which slots move, behind a gateway. No seed selects it by itself. */
-  GATEWAY;
+  GATEWAY,
+  /** The same, with clients that block on lists, sorted sets and streams. */
+  BLOCKING;
 
   private static final int BACKUP_SEED_INTERVAL = 4;
   private static final List<RunProfile> CYCLE =

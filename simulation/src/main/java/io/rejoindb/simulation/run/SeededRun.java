@@ -67,6 +67,10 @@ public final class SeededRun {
       MoveRun run = new MoveRun(environment, profile, scope, hasBackups);
       return RunResult.capture(seed, environment, run::execute);
     }
+    if (profile == RunProfile.BLOCKING) {
+      return RunResult.capture(
+          seed, environment, new GatewayRun(environment, scope)::executeBlocking);
+    }
     if (profile == RunProfile.GATEWAY) {
       return RunResult.capture(seed, environment, new GatewayRun(environment, scope)::execute);
     }

@@ -33,6 +33,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: a gateway in front of such groups. */
   static final String GATEWAY = "gateway";
 
+  /** In place of a scenario's name: the same, with blocked clients. */
+  static final String BLOCKING = "blocking";
+
   @Override
   public String apply(String scenarioName, Long seed) {
     Trace.Output output = Trace.Output.NONE;
@@ -51,6 +54,8 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
               SeededRun.run(seed, RunProfile.COLLECTIONS, output, Checkers.Scope.OUTCOMES);
           case SCRIPTS -> SeededRun.run(seed, RunProfile.SCRIPTS, output, Checkers.Scope.OUTCOMES);
           case GATEWAY -> SeededRun.run(seed, RunProfile.GATEWAY, output, Checkers.Scope.OUTCOMES);
+          case BLOCKING ->
+              SeededRun.run(seed, RunProfile.BLOCKING, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);
         };
     return result.getFailureName();

@@ -18,6 +18,7 @@ public record SessionContext(
     ApplySignal applySignal,
     OwnershipCache ownershipCache,
     CommittedState committed,
+    WaitQueues waitQueues,
     TaskLoop writerLoop,
     Workers workers,
     Consumer<Throwable> failureHandler) {

@@ -125,7 +125,9 @@ final class ProposalWindow {
     uncommittedCount++;
     uncommittedSmallCount += proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
     unappliedProposals.add(proposal);
-    context.port().propose(context.session(), payload, new Callback(proposal, lastVersion));
+    context
+        .port()
+        .propose(context.session(), payload, new Callback(proposal, payload, lastVersion));
   }
 
   /** Runs the actions of the entries that the store has applied since the last call. */
@@ -172,11 +174,13 @@ final class ProposalWindow {
 
   private final class Callback implements ProposalCallback {
     private final Proposal proposal;
+    private final byte[] payload;
     private final long lastVersion;
     private final Timeline timeline = keyspace.getEntries().getTimeline();
     private final SlotOwnership ownership = keyspace.getOwnership();
 
-    Callback(Proposal proposal, long lastVersion) {
+    Callback(Proposal proposal, byte[] payload, long lastVersion) {
+      this.payload = payload;
       this.lastVersion = lastVersion;
       this.proposal = proposal;
     }
@@ -193,6 +197,9 @@ final class ProposalWindow {
             uncommittedCount--;
             uncommittedSmallCount -= proposal.sizeBytes < SMALL_ENTRY_BYTES ? 1 : 0;
             proposal.runCommitActions(position.index());
+            if (context.waitQueues().hasWaiters()) {
+              context.waitQueues().recordCommit(payload, context.writerLoop().getNanos());
+            }
             onProgress.run();
           });
     }

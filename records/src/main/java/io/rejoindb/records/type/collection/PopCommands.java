@@ -1,9 +1,14 @@
 package io.rejoindb.records.type.collection;
 
+import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.Reply;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What the commands that pop from an end of a list or a sorted set share. */
 public final class PopCommands {
@@ -29,6 +34,59 @@ public final class PopCommands {
     collection.removeRanks(range.start(), range.count());
     collection.save();
     return reply;
+  }
+
+  /** Returns {@code handler} behind a check of the timeout, which only a connection waits for. */
+  public static Command.Handler<KeyspaceWriter> addTimeoutCheck(
+      Command.Handler<KeyspaceWriter> handler) {
+    return (keyspace, arguments) -> {
+      var _ = BlockingCall.parseTimeout(arguments);
+      return handler.execute(keyspace, arguments);
+    };
+  }
+
+  /**
+   * Returns the handler of {@code BLMPOP} or {@code BZMPOP}, from that of the form without a
+   * timeout.
+   */
+  public static Command.Handler<KeyspaceWriter> skipLeadingTimeout(
+      Command.Handler<KeyspaceWriter> handler) {
+    return (keyspace, arguments) -> {
+      Reply reply =
+          handler.execute(
+              keyspace,
+              new Arguments(
+                  arguments.commandName(), arguments.getWordsFrom(1).toArray(byte[][]::new)));
+      var _ = BlockingCall.parseTimeout(arguments);
+      return reply;
+    };
+  }
+
+  /**
+   * Returns the handler of {@code BLPOP} and the like: {@code key... timeout}.
+   *
+   * @param reader returns what the reply has of the element with a rank
+   */
+  public static Command.Handler<KeyspaceWriter> createBlockingPop(
+      CollectionType type,
+      boolean isLastEnd,
+      BiFunction<CollectionReader, Long, List<Reply>> reader) {
+    return addTimeoutCheck((keyspace, arguments) -> {
+      for (int index = 1; index < arguments.getCount() - 1; index++) {
+        CollectionEditor collection = type.openEditor(keyspace, arguments.getBytes(index));
+        if (!collection.isEmpty()) {
+          Stream<Reply> key = Stream.of(Reply.bulk(arguments.getBytes(index)));
+          return popElements(
+              collection,
+              isLastEnd,
+              1,
+              (state, range) ->
+                  Reply.array(
+                      Stream.concat(key, reader.apply(state, range.start()).stream()).toList()));
+        }
+      }
+      return Reply.NULL_ARRAY;
+    });
   }
 
   /**

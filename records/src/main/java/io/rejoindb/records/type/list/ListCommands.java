@@ -39,7 +39,12 @@ final class ListCommands {
         .addWrite("rpop", (keyspace, arguments) -> popValues(keyspace, arguments, true))
         .addWrite("lmpop", ListCommands::executeLmpop)
         .addWrite("lmove", ListCommands::executeLmove)
-        .addWrite("rpoplpush", (keyspace, arguments) -> moveValue(keyspace, arguments, true, false))
+        .addWrite("rpoplpush", ListCommands::executeRpoplpush)
+        .addWrite("blpop", createBlockingPop(false))
+        .addWrite("brpop", createBlockingPop(true))
+        .addWrite("blmpop", PopCommands.skipLeadingTimeout(ListCommands::executeLmpop))
+        .addWrite("blmove", PopCommands.addTimeoutCheck(ListCommands::executeLmove))
+        .addWrite("brpoplpush", PopCommands.addTimeoutCheck(ListCommands::executeRpoplpush))
         .addWrite("lset", ListCommands::executeLset)
         .addWrite("ltrim", ListCommands::executeLtrim);
   }
@@ -118,6 +123,15 @@ final class ListCommands {
         isRight,
         count,
         hasCount ? ListCommands::readRange : (state, range) -> readValue(state, range.start()));
+  }
+
+  private static Command.Handler<KeyspaceWriter> createBlockingPop(boolean isRight) {
+    return PopCommands.createBlockingPop(
+        TYPE, isRight, (list, index) -> List.of(readValue(list, index)));
+  }
+
+  private static Reply executeRpoplpush(KeyspaceWriter keyspace, Arguments arguments) {
+    return moveValue(keyspace, arguments, true, false);
   }
 
   private static Reply executeLmpop(KeyspaceWriter keyspace, Arguments arguments) {

@@ -12,6 +12,7 @@ import io.rejoindb.records.type.collection.ElementScans;
 import io.rejoindb.records.type.collection.PopCommands;
 import io.rejoindb.records.type.collection.RankRange;
 import io.rejoindb.resp.Reply;
+import java.util.List;
 
 /** The commands that look up, sample, remove or pop the members of a sorted set. */
 final class SortedSetCommands {
@@ -32,6 +33,11 @@ final class SortedSetCommands {
         .addWrite("zrem", shared::removeElements)
         .addWrite("zpopmin", (keyspace, arguments) -> popMembers(keyspace, arguments, false))
         .addWrite("zpopmax", (keyspace, arguments) -> popMembers(keyspace, arguments, true))
+        .addWrite(
+            "bzpopmin", PopCommands.createBlockingPop(TYPE, false, SortedSetCommands::readPair))
+        .addWrite(
+            "bzpopmax", PopCommands.createBlockingPop(TYPE, true, SortedSetCommands::readPair))
+        .addWrite("bzmpop", PopCommands.skipLeadingTimeout(SortedSetCommands::executeZmpop))
         .addWrite("zmpop", SortedSetCommands::executeZmpop);
   }
 
@@ -104,10 +110,12 @@ final class SortedSetCommands {
         sortedSet,
         range.count(),
         Reply.AggregateKind.ARRAY,
-        (state, index) ->
-            Reply.array(
-                RangeCommands.readMember(state, range.getRank(index)),
-                RangeCommands.readScore(state, range.getRank(index))));
+        (state, index) -> Reply.array(readPair(state, range.getRank(index))));
+  }
+
+  private static List<Reply> readPair(CollectionReader sortedSet, long rank) {
+    return List.of(
+        RangeCommands.readMember(sortedSet, rank), RangeCommands.readScore(sortedSet, rank));
   }
 
   private static boolean isMax(String keyword) {

@@ -70,7 +70,7 @@ final class ReadCommands {
   }
 
   /** Returns the id behind which {@code XREAD} starts. */
-  private static StreamId resolveId(StoredStream stream, String text) {
+  static StreamId resolveId(StoredStream stream, String text) {
     return switch (text) {
       case "$" -> stream.getMetadata().lastId();
       case "+" ->

@@ -1,0 +1,254 @@
+package io.rejoindb.connection.io;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.commands.spec.BlockingCall;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.CommandSizes;
+import io.rejoindb.connection.backend.Backend;
+import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.backend.Waiter;
+import io.rejoindb.connection.metrics.CommandId;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.platform.memory.Reservation;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.transport.NettyTaskLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the blocking command of one connection as a series of ordinary exchanges, its
+ * <em>steps</em>. An <em>attempt</em> is the command itself, which replies nil if it finds nothing.
+ * A <em>check</em> registers a {@link Waiter}, and reads whether an attempt may succeed.
+ *
+ * <p>Only an attempt has an effect, and every reply of one but nil goes to the client. So a lost or
+ * needless wake-up costs only time. The connection decodes no later command meanwhile.
+ */
+public final class CommandBlocker {
+  /** Renews the registration, and finds what a lost wake-up has missed. */
+  private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Follows a check that has failed, and so may have registered nothing. */
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private enum Step {
+    ATTEMPT,
+    CHECK,
+    SLEEP
+  }
+
+  private final Connection connection;
+  private final Backend backend;
+  private final Consumer<Exchange> exchangeStarter;
+  private @Nullable BlockedCommand current;
+
+  /** {@code exchangeStarter} queues an exchange, and passes it to {@code backend}. */
+  public CommandBlocker(
+      Connection connection, Backend backend, Consumer<Exchange> exchangeStarter) {
+    this.connection = connection;
+    this.backend = backend;
+    this.exchangeStarter = exchangeStarter;
+  }
+
+  public boolean isBlocking() {
+    return current != null;
+  }
+
+  /** See {@link Connection#startBlocking}. */
+  public Exchange startBlocking(
+      CommandSpec spec, byte[][] words, Exchange attempt, Waiter.Factory factory) {
+    if (current != null) {
+      return attempt;
+    }
+    try {
+      BlockingCall call = BlockingCall.parse(spec, words);
+      if (call.timeoutMillis() < 0) {
+        return attempt;
+      }
+      current = new BlockedCommand(call, factory);
+    } catch (CommandException _) {
+      return attempt; // It replies the error.
+    }
+    return current.selectFirstStep(attempt);
+  }
+
+  /**
+   * Takes the reply of the oldest exchange. Returns whether that is a step which the client must
+   * not see.
+   */
+  boolean consumeReply(Exchange head, Reply reply) {
+    return current != null && head.equals(current.exchange) && current.consumeReply(reply);
+  }
+
+  /**
+   * Starts the next step if it is due, and returns whether anything has changed.
+   *
+   * @param hasInputEnded whether the client has closed its socket, and so must take no element
+   */
+  public boolean startDueStep(boolean hasInputEnded) {
+    if (current == null || current.exchange != null) {
+      return false;
+    }
+    if (hasInputEnded || connection.getSession().isQuitting()) {
+      // The close tells the client that its command had no effect.
+      connection.getSession().quit();
+      close();
+      return true;
+    }
+    return current.startDueStep();
+  }
+
+  /** Ends the blocking, if there is any. */
+  public void close() {
+    if (current != null) {
+      current.release();
+      current = null;
+    }
+  }
+
+  private final class BlockedCommand {
+    private final TaskLoop loop = new NettyTaskLoop(connection.getLoop().getEventLoop());
+    private final long startNanos = loop.getNanos();
+    private final Reservation reservation = createReservation();
+    private final Waiter waiter;
+    private BlockingCall call;
+    private CommandId commandId = CommandId.UNKNOWN;
+
+    /** The step in flight, or else the next one. */
+    private Step step = Step.ATTEMPT;
+
+    /** Is set while a step is in flight. */
+    private @Nullable Exchange exchange;
+
+    private TaskLoop.@Nullable ScheduledTask timer;
+    private @Nullable Reply unblockingReply;
+    private long nextCheckNanos = startNanos;
+    private boolean hasAttempted;
+    private boolean isWoken;
+
+    BlockedCommand(BlockingCall call, Waiter.Factory factory) {
+      this.call = call;
+      waiter = factory.createWaiter(() -> runOnLoop(() -> isWoken = true));
+    }
+
+    Exchange selectFirstStep(Exchange attempt) {
+      step = call.hasRelativeIds() ? Step.CHECK : Step.ATTEMPT;
+      exchange = step == Step.CHECK ? createCheck() : attempt;
+      return exchange;
+    }
+
+    boolean consumeReply(Reply reply) {
+      commandId = requireNonNull(exchange).getCommand();
+      exchange = null;
+      if (step == Step.CHECK) {
+        step = processCheck(reply) || !hasAttempted ? Step.ATTEMPT : Step.SLEEP;
+      } else if (reply instanceof Reply.Null) {
+        hasAttempted = true;
+        step = Step.SLEEP;
+      } else {
+        close();
+        return false;
+      }
+      reservation.forceResize(CommandSizes.estimateHeapBytes(call.words()));
+      // The back end may be in the middle of an operation.
+      connection.execute(connection::advance);
+      return true;
+    }
+
+    /**
+     * Returns whether an attempt is due. After an error, it gets the one that suits the command.
+     */
+    private boolean processCheck(Reply reply) {
+      if (!(reply instanceof Reply.Array(List<Reply> fields))) {
+        nextCheckNanos = loop.getNanos() + RETRY_INTERVAL_NANOS;
+        return true;
+      }
+      call =
+          call.replaceLastWords(
+              fields.stream().skip(1).map(word -> ((Reply.Bulk) word).toBytes()).toList());
+      connection
+          .getContext()
+          .sessions()
+          .addBlockedSession(
+              connection.getSession(), error -> runOnLoop(() -> unblockingReply = error));
+      return fields.getFirst().equals(Reply.integer(1));
+    }
+
+    boolean startDueStep() {
+      if (step == Step.ATTEMPT) {
+        startStep(backend.interpretCommand(call.words()));
+        return true;
+      }
+      long nowNanos = loop.getNanos();
+      long remainingNanos =
+          call.timeoutMillis() == 0
+              ? Long.MAX_VALUE
+              : TimeUnit.MILLISECONDS.toNanos(call.timeoutMillis()) - (nowNanos - startNanos);
+      if (unblockingReply != null || remainingNanos <= 0) {
+        close();
+        startStep(Exchange.ofReply(Objects.requireNonNullElse(unblockingReply, Reply.NULL_ARRAY)));
+        return true;
+      }
+      if (isWoken || nowNanos - nextCheckNanos >= 0) {
+        step = Step.CHECK;
+        startStep(createCheck());
+        return true;
+      }
+      if (timer == null) {
+        timer =
+            loop.scheduleTask(Math.min(remainingNanos, nextCheckNanos - nowNanos), this::onTimer);
+      }
+      return false;
+    }
+
+    void release() {
+      cancelTimer();
+      waiter.close();
+      reservation.release();
+      connection.getContext().sessions().removeBlockedSession(connection.getSession());
+    }
+
+    private Exchange createCheck() {
+      isWoken = false;
+      nextCheckNanos = loop.getNanos() + CHECK_INTERVAL_NANOS;
+      return waiter.createCheck(call);
+    }
+
+    private void startStep(Exchange next) {
+      cancelTimer();
+      exchange = next.setCommand(commandId);
+      Reservation memory = createReservation();
+      memory.forceResize(Exchange.OVERHEAD_BYTES);
+      next.takeReservation(connection.getSession().getVersion(), loop.getNanos(), memory);
+      exchangeStarter.accept(next);
+    }
+
+    private void onTimer() {
+      timer = null;
+      connection.advance();
+    }
+
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+    }
+
+    private void runOnLoop(Runnable change) {
+      connection.execute(() -> {
+        change.run();
+        connection.advance();
+      });
+    }
+
+    private Reservation createReservation() {
+      return connection.getSession().getMemory().requests().createReservation();
+    }
+  }
+}

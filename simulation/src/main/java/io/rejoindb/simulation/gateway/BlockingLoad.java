@@ -1,0 +1,212 @@
+package io.rejoindb.simulation.gateway;
+
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+
+import io.rejoindb.gateway.ordering.CommandOrder;
+import io.rejoindb.gateway.ordering.Sequencer;
+import io.rejoindb.gateway.session.GatewaySettings;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import io.rejoindb.simulation.kernel.Violation;
+import io.rejoindb.simulation.model.ModelState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Producers of rising numbers, and blocked consumers, at two gateways whose requests never time
+ * out.
+ */
+public final class BlockingLoad {
+  private static final int MAX_PUSH_COUNT = 400;
+  private static final int ORDERED_WAITER_COUNT = 5;
+
+  /**
+   * Without faults it exceeds a few commits, and is well below the interval of a waiter's own
+   * checks.
+   */
+  private static final long MAX_WAKE_DELAY = 400 * MILLISECOND;
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final SeededRandom random;
+  private final List<SimulatedGateway> gateways = new ArrayList<>();
+  private final List<GatewayClient> clients = new ArrayList<>();
+  private final List<NumberQueue> queues = new ArrayList<>();
+  private final long meanInterval;
+  private int pushCount;
+  private boolean areProducersStopped;
+
+  public BlockingLoad(Environment environment, ReplicaNetwork network) {
+    this.environment = environment;
+    loop = environment.loop();
+    random = environment.random().fork();
+    Sequencer.Options sequencing =
+        new Sequencer.Options(
+            CommandOrder.SLOT, 1 << 20, 64 << 20, GatewayLoad.LONG_TIMEOUT.toNanos());
+    while (gateways.size() < 2) {
+      gateways.add(
+          new SimulatedGateway(
+              environment,
+              network,
+              new GatewaySettings(null, sequencing),
+              GatewayLoad.LONG_TIMEOUT));
+    }
+    meanInterval = random.drawLogUniform(5 * MILLISECOND, 200 * MILLISECOND);
+  }
+
+  public void start() {
+    for (QueueKind kind : QueueKind.values()) {
+      NumberQueue queue = new NumberQueue(kind, "load");
+      queues.add(queue);
+      for (int count = kind == QueueKind.STREAM ? 1 : random.nextInt(1, 4); count > 0; count--) {
+        queue.consumeNumbers(connectClient(), 0);
+      }
+    }
+    schedulePush();
+  }
+
+  public void stopProducers() {
+    areProducersStopped = true;
+  }
+
+  /** Checks that each number has reached exactly one consumer. All faults must have ended. */
+  public void checkDeliveries() {
+    for (NumberQueue queue : queues) {
+      if (!loop.runUntil(
+          () -> queue.receivedNumbers.size() == queue.lastNumber, GatewayLoad.REPLY_TIMEOUT)) {
+        throw new Violation(
+            "QueuesLoseNothing",
+            queue.key + " has delivered only " + queue.receivedNumbers + " of " + queue.lastNumber);
+      }
+    }
+    clients.forEach(GatewayClient::close);
+  }
+
+  /**
+   * Blocks clients one after another, closes one, and requires prompt service of the others in
+   * their order.
+   */
+  public void checkWaitOrder() {
+    QueueKind kind = random.drawElement(List.of(QueueKind.values()));
+    NumberQueue queue = new NumberQueue(kind, "order");
+    List<GatewayClient> waiters = new ArrayList<>();
+    Map<GatewayClient, Integer> numbersByWaiter = new HashMap<>();
+    while (waiters.size() < ORDERED_WAITER_COUNT) {
+      GatewayClient waiter = connectClient();
+      waiters.add(waiter);
+      sendCommand(
+          waiter,
+          reply -> numbersByWaiter.put(waiter, QueueKind.parseNumber(reply)),
+          kind.createPop(queue.key, 0, 0));
+      loop.runFor(MAX_WAKE_DELAY + random.nextLong(SECOND));
+    }
+    waiters.remove(random.nextInt(waiters.size())).close();
+    loop.runFor(random.drawLogUniform(MILLISECOND, 5 * SECOND));
+    waiters.forEach(_ -> queue.pushNumber());
+    for (int index = 0; index < waiters.size(); index++) {
+      int expectedCount = index + 1;
+      if (!loop.runUntil(() -> numbersByWaiter.size() >= expectedCount, MAX_WAKE_DELAY)) {
+        throw new Violation("WaitersAreWoken", "waiter " + index + " on " + queue.key + " is late");
+      }
+    }
+    for (int index = 0; index < waiters.size(); index++) {
+      Integer number = numbersByWaiter.get(waiters.get(index));
+      if (!Objects.equals(number, kind == QueueKind.STREAM ? 1 : index + 1)) {
+        throw new Violation(
+            "WaitersAreServedInOrder", "waiter " + index + " on " + queue.key + " got " + number);
+      }
+    }
+    clients.forEach(GatewayClient::close);
+    gateways.forEach(SimulatedGateway::requireReleasedResources);
+  }
+
+  private void schedulePush() {
+    loop.schedule(
+        random.drawExponential(meanInterval),
+        () -> {
+          if (!areProducersStopped && pushCount++ < MAX_PUSH_COUNT) {
+            random.drawElement(queues).pushNumber();
+            schedulePush();
+          }
+        });
+  }
+
+  private GatewayClient connectClient() {
+    clients.add(
+        new GatewayClient(
+            clients.size(), environment, random.drawElement(gateways), /* mayBeSlow= */ false));
+    return clients.getLast();
+  }
+
+  private static void sendCommand(
+      GatewayClient client, Consumer<Reply> onSuccess, String... words) {
+    client.addCommand(
+        reply -> {
+          if (reply instanceof Reply.SimpleError) {
+            throw new Violation("GatewayHidesFaults", List.of(words) + " got " + reply);
+          }
+          onSuccess.accept(reply);
+        },
+        words);
+    client.flush();
+  }
+
+  private final class NumberQueue {
+    final QueueKind kind;
+    final String key;
+    final Set<Integer> receivedNumbers = new TreeSet<>();
+    private final GatewayClient producer = connectClient();
+    int lastNumber;
+
+    NumberQueue(QueueKind kind, String name) {
+      this.kind = kind;
+      // The operator moves the slots of these partitions.
+      key = random.drawElement(ModelState.PARTITIONS) + name + kind;
+      if (kind == QueueKind.GROUP) {
+        sendCommand(producer, _ -> {}, "XGROUP", "CREATE", key, "group", "0", "MKSTREAM");
+        if (!loop.runUntil(() -> producer.getPendingCount() == 0, GatewayLoad.REPLY_TIMEOUT)) {
+          throw new Violation("GatewayAnswersEveryRequest", "XGROUP has no reply");
+        }
+      }
+    }
+
+    void pushNumber() {
+      sendCommand(producer, _ -> {}, kind.createPush(key, ++lastNumber));
+    }
+
+    void consumeNumbers(GatewayClient consumer, int previousNumber) {
+      int timeoutMillis = random.drawElement(List.of(0, 0, 100, 1500));
+      long deadline =
+          timeoutMillis == 0 ? Long.MAX_VALUE : loop.getTime() + timeoutMillis * MILLISECOND;
+      sendCommand(
+          consumer,
+          reply -> {
+            boolean isTimeout = reply instanceof Reply.Null;
+            if (isTimeout && loop.getTime() < deadline) {
+              throw new Violation(
+                  "WaitersKeepTheirTimeouts", "a consumer of " + key + " got nil early");
+            }
+            int number = isTimeout ? previousNumber : QueueKind.parseNumber(reply);
+            if (!isTimeout && (number <= previousNumber || !receivedNumbers.add(number))) {
+              throw new Violation(
+                  "QueuesDeliverOnceInOrder",
+                  key + " has delivered " + number + " after " + previousNumber + " or twice");
+            }
+            environment
+                .counters()
+                .increment(isTimeout ? GatewayPath.WAITER_TIMED_OUT : GatewayPath.WAITER_SERVED);
+            consumeNumbers(consumer, number);
+          },
+          kind.createPop(key, previousNumber, timeoutMillis));
+    }
+  }
+}

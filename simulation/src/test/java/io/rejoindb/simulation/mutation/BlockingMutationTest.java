@@ -1,0 +1,56 @@
+package io.rejoindb.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Shows that blocked clients pass their seeds, and that each of their mechanisms is needed for
+ * that.
+ */
+class BlockingMutationTest {
+  private static final int PASSING_SEED_COUNT = 30;
+  private static final int MAX_SEED_COUNT = 200;
+
+  @TempDir Path classDirectory;
+
+  @Test
+  void seedsBreakNoInvariant() {
+    assertThat(
+            LongStream.range(0, PASSING_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.BLOCKING, seed)))
+        .containsOnly("");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          a commit wakes nobody ~ WaitQueues ~ return totalBytes.get() > 0; ~ return false; ~ WaitersAreWoken
+          a served waiter wakes no successor ~ WaitQueues ~ dueWaiters.add(queue.getFirst()); ~ {} ~ WaitersAreWoken
+          the last waiter goes first ~ WaitQueues ~ .add(waiter); ~ .addFirst(waiter); ~ WaitersAreServedInOrder
+          a reply after the timeout is dropped ~ CommandBlocker ~ reply instanceof Reply.Null ~ reply instanceof Reply.Null || (call.timeoutMillis() > 0 && loop.getNanos() - startNanos > call.timeoutMillis() * 1_000_000) ~ QueuesLoseNothing
+          a delivery leaves the cursor ~ stream.ReadCommands ~ group.setCursor(cursor); ~ {} ~ QueuesDeliverOnceInOrder
+          """)
+  void randomLoadExposesMutant(
+      String description, String className, String original, String replacement, String invariant)
+      throws Exception {
+    var runner =
+        MutantLoader.loadRunner(
+            List.of(new Patch(className, original, replacement)), classDirectory);
+    assertThat(
+            LongStream.range(0, MAX_SEED_COUNT)
+                .parallel()
+                .anyMatch(seed -> runner.apply(MutantRunner.BLOCKING, seed).equals(invariant)))
+        .as(description)
+        .isTrue();
+  }
+}
