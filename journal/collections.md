@@ -55,7 +55,7 @@ the fields that it needs, for any type. Without a listener nothing is allocated.
 
 | Need | Place |
 | --- | --- |
-| Streams | Type id 5, with ordered elements named by their ids. Groups and pending entries can be further names under the same collection id. Neither is built. |
+| Streams | Type id 5, with ordered elements named by their ids. Groups and pending entries can be further names under the same collection id. [Both are built](streams-and-blocking.md). |
 | Local indexes | A new row family that starts with the slot, listed in `SlotRows` and in the flush, and written by a listener. During a slot move a listener sees only record rows, so index rows must move as rows. |
 | Blocked clients | A listener runs before the commit and may be rolled back, so it can only mark the entry; the wake-up must follow the commit. |
 
