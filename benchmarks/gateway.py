@@ -34,6 +34,7 @@ class Processes(contextlib.ExitStack):
         super().__init__()
         self.directory = directory
         self.config = f"--config={directory}/cluster.toml"
+        self.base_port = base_port
         self.next_port = base_port + 20
 
     def start_process(self, *command):
@@ -46,6 +47,14 @@ class Processes(contextlib.ExitStack):
         volume = self.directory / name
         volume.mkdir(exist_ok=True)
         return self.start_process(LAUNCHER, "replica", self.config, "--name", name, "--volume", volume)
+
+    def start_group(self):
+        """Starts a new group of five, and returns its processes by name."""
+        create = f"config create --name orders --groups 1 --witnesses 0 --base-port {self.base_port}"
+        subprocess.run([LAUNCHER, *create.split(), "--directory", self.directory], check=True, capture_output=True)
+        replicas = {name: self.start_replica(name) for name in (f"orders-0-{index}" for index in range(5))}
+        self.run_command("init")
+        return replicas
 
     def start_server(self, create_command):
         """Returns the port and the process id of a server that accepts connections."""
@@ -199,10 +208,7 @@ def main():
     parser.add_argument("--connections", type=int, default=20_000)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Processes(Path(directory), arguments.base_port) as processes:
-        create = f"config create --name orders --groups 1 --witnesses 0 --base-port {arguments.base_port}"
-        subprocess.run([LAUNCHER, *create.split(), "--directory", directory], check=True, capture_output=True)
-        replicas = {name: processes.start_replica(name) for name in (f"orders-0-{index}" for index in range(5))}
-        processes.run_command("init")
+        replicas = processes.start_group()
         if "proxies" in arguments.parts:
             compare_proxies(processes)
         if "orders" in arguments.parts:

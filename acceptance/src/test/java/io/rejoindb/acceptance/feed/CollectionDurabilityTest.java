@@ -70,9 +70,10 @@ class CollectionDurabilityTest {
     write("XADD", "{b}stream", "MAXLEN", 11_000, "20000-0", "field", "large".repeat(100_000));
     write("XDEL", "{b}stream", "5000-0");
     for (String key : List.of("{b}stream", "{c}stream")) {
-      write("XGROUP", "CREATE", key, "workers", 0);
-      write("XREADGROUP", "GROUP", "workers", "first", "COUNT", 2, "STREAMS", key, ">");
-      write("XREADGROUP", "GROUP", "workers", "second", "COUNT", 300, "STREAMS", key, ">");
+      writeAtKey(key, "XGROUP", "CREATE", key, "workers", 0);
+      writeAtKey(key, "XREADGROUP", "GROUP", "workers", "first", "COUNT", 2, "STREAMS", key, ">");
+      writeAtKey(
+          key, "XREADGROUP", "GROUP", "workers", "second", "COUNT", 300, "STREAMS", key, ">");
       write("XACK", key, "workers", "1-0", "1010-0");
     }
     write("PEXPIREAT", "{b}zset", EXPIRY_TIME);
@@ -157,6 +158,11 @@ class CollectionDurabilityTest {
 
   private void deleteKeys() {
     KEYS.forEach(key -> client.execute(Commands.delete(key)));
+  }
+
+  /** The client routes a command by its first argument. */
+  private void writeAtKey(String key, Object... words) {
+    write(Stream.concat(Stream.of("RJ.TXN", key, "DO", words.length), Stream.of(words)).toArray());
   }
 
   private void write(Object... words) {

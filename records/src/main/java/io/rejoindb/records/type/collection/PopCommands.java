@@ -46,23 +46,6 @@ public final class PopCommands {
   }
 
   /**
-   * Returns the handler of {@code BLMPOP} or {@code BZMPOP}, from that of the form without a
-   * timeout.
-   */
-  public static Command.Handler<KeyspaceWriter> skipLeadingTimeout(
-      Command.Handler<KeyspaceWriter> handler) {
-    return (keyspace, arguments) -> {
-      Reply reply =
-          handler.execute(
-              keyspace,
-              new Arguments(
-                  arguments.commandName(), arguments.getWordsFrom(1).toArray(byte[][]::new)));
-      var _ = BlockingCall.parseTimeout(arguments);
-      return reply;
-    };
-  }
-
-  /**
    * Returns the handler of {@code BLPOP} and the like: {@code key... timeout}.
    *
    * @param reader returns what the reply has of the element with a rank
@@ -90,7 +73,8 @@ public final class PopCommands {
   }
 
   /**
-   * Executes {@code LMPOP} or {@code ZMPOP}: {@code numkeys key... end [COUNT count]}.
+   * Executes {@code LMPOP} or {@code ZMPOP}: {@code numkeys key... end [COUNT count]}. In {@code
+   * BLMPOP} and {@code BZMPOP}, a timeout precedes that.
    *
    * @param isLastEnd parses the keyword of an end, or throws a syntax error
    */
@@ -100,8 +84,10 @@ public final class PopCommands {
       Arguments arguments,
       Predicate<String> isLastEnd,
       RangeReader reader) {
-    long keyCount = arguments.getLong(1, 1, "ERR numkeys should be greater than 0");
-    int endIndex = 2 + Math.clamp(keyCount, 1, arguments.getCount());
+    boolean hasTimeout = arguments.commandName().startsWith("b");
+    int firstKeyIndex = hasTimeout ? 3 : 2;
+    long keyCount = arguments.getLong(firstKeyIndex - 1, 1, "ERR numkeys should be greater than 0");
+    int endIndex = firstKeyIndex + Math.clamp(keyCount, 1, arguments.getCount());
     boolean popsLast = isLastEnd.test(arguments.getKeyword(endIndex));
     boolean hasCount =
         arguments.getCount() > endIndex + 2 && arguments.getKeyword(endIndex + 1).equals("COUNT");
@@ -110,7 +96,10 @@ public final class PopCommands {
     if (arguments.getCount() != endIndex + (hasCount ? 3 : 1)) {
       throw Arguments.createSyntaxError();
     }
-    for (int index = 2; index < endIndex; index++) {
+    if (hasTimeout) {
+      var _ = BlockingCall.parseTimeout(arguments);
+    }
+    for (int index = firstKeyIndex; index < endIndex; index++) {
       CollectionEditor collection = type.openEditor(keyspace, arguments.getBytes(index));
       if (!collection.isEmpty()) {
         return Reply.array(

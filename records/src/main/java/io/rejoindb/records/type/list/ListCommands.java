@@ -2,6 +2,7 @@ package io.rejoindb.records.type.list;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.handler.Command;
@@ -42,8 +43,8 @@ final class ListCommands {
         .addWrite("rpoplpush", ListCommands::executeRpoplpush)
         .addWrite("blpop", createBlockingPop(false))
         .addWrite("brpop", createBlockingPop(true))
-        .addWrite("blmpop", PopCommands.skipLeadingTimeout(ListCommands::executeLmpop))
-        .addWrite("blmove", PopCommands.addTimeoutCheck(ListCommands::executeLmove))
+        .addWrite("blmpop", ListCommands::executeLmpop)
+        .addWrite("blmove", ListCommands::executeLmove)
         .addWrite("brpoplpush", PopCommands.addTimeoutCheck(ListCommands::executeRpoplpush))
         .addWrite("lset", ListCommands::executeLset)
         .addWrite("ltrim", ListCommands::executeLtrim);
@@ -140,8 +141,12 @@ final class ListCommands {
   }
 
   private static Reply executeLmove(KeyspaceWriter keyspace, Arguments arguments) {
-    return moveValue(
-        keyspace, arguments, isRight(arguments.getKeyword(3)), isRight(arguments.getKeyword(4)));
+    boolean popsRight = isRight(arguments.getKeyword(3));
+    boolean pushesRight = isRight(arguments.getKeyword(4));
+    if (arguments.commandName().equals("blmove")) {
+      var _ = BlockingCall.parseTimeout(arguments);
+    }
+    return moveValue(keyspace, arguments, popsRight, pushesRight);
   }
 
   private static Reply moveValue(

@@ -37,7 +37,7 @@ final class SortedSetCommands {
             "bzpopmin", PopCommands.createBlockingPop(TYPE, false, SortedSetCommands::readPair))
         .addWrite(
             "bzpopmax", PopCommands.createBlockingPop(TYPE, true, SortedSetCommands::readPair))
-        .addWrite("bzmpop", PopCommands.skipLeadingTimeout(SortedSetCommands::executeZmpop))
+        .addWrite("bzmpop", SortedSetCommands::executeZmpop)
         .addWrite("zmpop", SortedSetCommands::executeZmpop);
   }
 
