@@ -34,6 +34,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 ## Storage and catch-up
 
 - [log-format](log-format.md): The log's write path and format
+- [one-sync-per-batch](one-sync-per-batch.md): One sync per batch
 - [async-log-writes](async-log-writes.md): Why the log keeps its own thread
 - [flush-stalls](flush-stalls.md): Memtable flushes in the tail latency
 - [volume-access](volume-access.md): Modes, locks and error codes of a volume

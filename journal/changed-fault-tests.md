@@ -412,3 +412,12 @@ Seeds 24,000 to 99,999 of fe99ff15 failed three times. Each was a gap in the sim
 | 77048 | A leader's monotonic clock jumped by less than the election timeout, so a write was logged later than it was acknowledged, and a restore to a time 22 ms after it omitted it. That is a [stated limit](../docs/clocks.md#limits). | `RestoresAreExact` allows that leader's undetectable error, as the two checks of expiry do. |
 | 94113 | A recovery awaited a declaration at the process of an abandoned replacement, which only the best log named. | The operator sends it to every process with a seat in that log, as `declare-lost` does. |
 | 97719 | A slot returned between two queued commands of one transaction, and the connection [closed](../docs/commands.md#pipelines). The check saw a transaction as one operation. | It excuses a close after a transaction with several redirections to another group, if this group owns the slot. |
+
+## Copies of batches
+
+None of these has had a second reading.
+
+- `LogTest.appendWithoutEndMark` closes the log before it restores `newest-segment`, because closing now writes a mark. The assertions are unchanged.
+- `RecoverySourceTest.restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment` lost its two cases in which a running member finds its last batch damaged. They expected the store alone, in one case without the last entry.
+  `restoresTheWholeLogIfTheCopyReplacesItsDamagedLastBatch` has the same steps, and demands all entries.
+- The patches of `MutationTest.missingLogSyncIsDetected` follow the new source text, and still remove every sync of the log.

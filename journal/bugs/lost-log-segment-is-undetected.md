@@ -26,7 +26,7 @@ A mark that is synced later misses the writes before a power loss.
 **Limit.** If the mark is lost or rolled back together with the tail, as on a disk that ignores syncs, every byte equals that of an intact earlier volume. No local check can notice that.
 It is a rollback, which the group tolerates on two of five volumes.
 
-**Cost.** Every batch takes a second write of 4 KiB and a second sync, in series, and a log keeps one more file open.
+**Cost,** until [copies](../one-sync-per-batch.md) replaced the marks of small batches. Every batch took a second write of 4 KiB and a second sync, in series, and a log kept one more file open.
 The median of sequential `SET`s rose from 0.92, 1.11 and 1.00 ms to 1.39, 1.43 and 1.43 ms, in alternating runs of a group of three on one disk of a busy 32-vCPU VM. Throughput was not measured.
 A file-by-file copy of a running member's volume now usually counts as corrupt instead of rolled back.
 

@@ -41,6 +41,7 @@ public final class DataRepair {
    * its term and matches no membership. Only {@link Volume#close} may follow; nothing is deleted.
    */
   public void setDataAside() throws IOException {
+    shared.getLog().omitFinalMark();
     root.setDataAside();
   }
 

@@ -99,8 +99,13 @@ public final class WitnessVolume implements Closeable {
   /** Returns the states on the witness volume with {@code identity}, without modifying it. */
   public static SortedMap<GroupId, DurableState> readStates(
       Disk disk, Identity identity, StorageOptions options) throws IOException {
+    return replayLog(openLogReadOnly(disk, identity, options));
+  }
+
+  private static LogReader openLogReadOnly(Disk disk, Identity identity, StorageOptions options)
+      throws IOException {
     String logPath = new DataDirectory(disk, identity.getDataDirectory()).getLogPath();
-    return replayLog(LogReader.openReadOnly(disk, logPath, options.log()));
+    return LogReader.openReadOnly(disk, logPath, options.log());
   }
 
   /** Returns the state that was saved last for {@code group}. */
@@ -136,7 +141,8 @@ public final class WitnessVolume implements Closeable {
     root.repairIdentity();
     String damage;
     try {
-      if (readStates(disk, root.getIdentity(), options).equals(states)) {
+      LogReader stored = openLogReadOnly(disk, root.getIdentity(), options);
+      if (!stored.hasDamagedLastBatch() && replayLog(stored).equals(states)) {
         return true;
       }
       damage = "it lacks saved states";

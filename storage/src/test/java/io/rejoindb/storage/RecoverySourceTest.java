@@ -200,11 +200,9 @@ class RecoverySourceTest {
     "31, 32, false, true",
     "32, 32, true, true",
     "32, 32, false, true",
-    "33, 33, true, true",
     "33, 33, false, true",
     "32, 31, true, false",
-    "32, 31, false, false",
-    "33, 32, true, true"
+    "32, 31, false, false"
   })
   void restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment(
       int damagedIndex, int flushedIndex, boolean isRunning, boolean isRestored)
@@ -235,6 +233,29 @@ class RecoverySourceTest {
     if (isRunning && !isCovered) {
       assertReportsUnrestorableEnd(entries.getLast());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {32, 33})
+  void restoresTheWholeLogIfTheCopyReplacesItsDamagedLastBatch(int flushedIndex)
+      throws IOException {
+    List<LogEntry> entries = createEntries(1, 31, 33, 100);
+    subject.volume.appendEntries(entries);
+    for (LogEntry entry : entries) {
+      subject.volume.appendEntries(List.of(entry));
+    }
+    subject.volume.applyEntries(entries.subList(0, flushedIndex - 30));
+    subject.stores.current.requestFlush();
+    flipBit(listSegments("data-1/log").getLast(), 2 * BLOCK + 40);
+    subject.volume.getRepair().setCorruptDataAside(false);
+    subject.reopen();
+    assertThat(subject.volume.getState().history()).isNull();
+
+    subject.volume.getRepair().restoreLog();
+    subject.reopen();
+
+    assertThat(subject.volume.getState().history()).isNotNull();
+    assertThat(subject.readFrom(1)).hasSize(33).endsWith(entries.getLast());
   }
 
   @Test

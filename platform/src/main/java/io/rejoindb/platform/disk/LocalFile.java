@@ -9,12 +9,16 @@ import static io.rejoindb.platform.disk.SystemCall.O_RDWR;
 import io.rejoindb.platform.disk.Disk.OpenMode;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of a {@link LocalDisk}. Data passes through an aligned buffer of the calling thread,
@@ -23,6 +27,17 @@ import java.util.concurrent.locks.StampedLock;
 final class LocalFile implements DiskFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
   private static final int SEEK_END = 2;
+  private static final int START_WRITEBACK = 2;
+  private static final int START_AND_AWAIT_WRITEBACK = 7;
+  private static final int STATFS_BYTES = 256;
+
+  /**
+   * The {@code f_type} of ext4, XFS and tmpfs. They overwrite a block in place, and every fdatasync
+   * flushes their device's whole cache (ext4_sync_file and xfs_file_fsync in Linux).
+   */
+  private static final Set<Long> SHARED_FLUSH_FILE_SYSTEMS =
+      Set.of(0xEF53L, 0x58465342L, 0x01021994L);
+
   private static final int CLOSED = -1;
   private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
@@ -33,6 +48,7 @@ final class LocalFile implements DiskFile {
   private final StampedLock descriptorLock = new StampedLock();
 
   private int descriptor;
+  private @Nullable Boolean sharesFlush;
 
   private LocalFile(int descriptor, String name) {
     this.descriptor = descriptor;
@@ -112,10 +128,45 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void sync() throws IOException {
+    callSync(SystemCall.FDATASYNC, 0);
+  }
+
+  @Override
+  public void startWriteback() throws IOException {
+    if (sharesFlush()) {
+      callSync(SystemCall.SYNC_FILE_RANGE, START_WRITEBACK);
+    }
+  }
+
+  @Override
+  public void syncWith(DiskFile other) throws IOException {
+    if (other instanceof LocalFile local && local.sharesFlush()) {
+      local.callSync(SystemCall.SYNC_FILE_RANGE, START_AND_AWAIT_WRITEBACK);
+    } else {
+      other.sync();
+    }
+    sync();
+  }
+
+  private boolean sharesFlush() throws IOException {
+    Boolean known = sharesFlush;
+    if (known == null) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment status = arena.allocate(STATFS_BYTES, Long.BYTES);
+        callOnDescriptor(SystemCall.FSTATFS, status.address(), 0, 0);
+        known = SHARED_FLUSH_FILE_SYSTEMS.contains(status.get(ValueLayout.JAVA_LONG, 0));
+      }
+      sharesFlush = known;
+    }
+    return known;
+  }
+
+  /** Calls {@code function} for the whole file. */
+  private void callSync(SystemCall function, int flags) throws IOException {
     try {
-      callOnDescriptor(SystemCall.FDATASYNC, 0, 0, 0);
+      callOnDescriptor(function, 0, 0, flags);
     } catch (DiskFullException full) {
-      throw new IOException("fdatasync of " + name + " failed for lack of space", full);
+      throw new IOException("the sync of " + name + " failed for lack of space", full);
     }
   }
 

@@ -176,9 +176,11 @@ class MutationTest {
     var runner =
         MutantLoader.loadRunner(
             List.of(
+                new Patch("SegmentWriter", "file.sync(); } else { file.syncWith(copyFile); }", "}"),
                 new Patch(
-                    "SegmentWriter", "file.sync(); offset += batchBytes;", "offset += batchBytes;"),
-                new Patch("NewestSegmentFile", "file.sync();", "")),
+                    "NewestSegmentFile",
+                    "writeMark(file, mark); file.sync();",
+                    "writeMark(file, mark);")),
             classDirectory);
 
     assertThat(
@@ -187,6 +189,21 @@ class MutationTest {
                 .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS, seed))
                 .anyMatch(WRONG_ANSWERS::contains))
         .isTrue();
+  }
+
+  /**
+   * A copy that is durable before its batch would raise a false alarm if it could not replace it.
+   */
+  @Test
+  void batchCopyThatOnlyMarksTheEndIsDetected() throws Exception {
+    assertRandomFaultsBreak(
+        List.of(
+            new Patch(
+                "LogTail",
+                "copy == null ? 0 : copy.offset()",
+                "copy == null ? 0 : copy.offset() + 1"),
+            new Patch("SegmentReader", "readCopy(copy)", "null")),
+        "CrashesCorruptNothing");
   }
 
   @ParameterizedTest

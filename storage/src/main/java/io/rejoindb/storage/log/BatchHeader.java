@@ -18,10 +18,15 @@ record BatchHeader(int payloadLength, int payloadChecksum) {
   static @Nullable BatchHeader read(ByteBuffer block, SegmentId segment, long offset) {
     boolean valid =
         block.getLong(0) == segment.salt()
-            && block.getLong(8) == offset
+            && getOffset(block) == offset
             && block.getInt(16) >= 0
             && block.getInt(CHECKSUM_OFFSET) == Checksums.compute(block.slice(0, CHECKSUM_OFFSET));
     return valid ? new BatchHeader(block.getInt(16), block.getInt(20)) : null;
+  }
+
+  /** Returns the offset that the unverified header at the start of {@code block} claims. */
+  static long getOffset(ByteBuffer block) {
+    return block.getLong(8);
   }
 
   /** Writes this header at the start of {@code block}. */

@@ -35,11 +35,12 @@ public final class Log extends LogReader implements Closeable {
       LogLayout layout,
       MembershipIndex memberships,
       SegmentPool pool,
-      SegmentWriter writer) {
+      SegmentWriter writer,
+      int nextMarkSlot) {
     super(disk, directory, options, layout);
     this.memberships = memberships;
     this.pool = pool;
-    this.newestFile = new NewestSegmentFile(disk, directory, options);
+    this.newestFile = new NewestSegmentFile(disk, directory, options, nextMarkSlot);
     this.writer = writer;
   }
 
@@ -62,14 +63,15 @@ public final class Log extends LogReader implements Closeable {
             empty,
             new MembershipIndex(base.index().next(), List.of()),
             pool,
-            first);
+            first,
+            0);
     log.startSegment(first, base.index().next(), List.of());
     disk.syncDirectory(directory);
     return log;
   }
 
   /**
-   * Opens and syncs an existing log, dropping a torn tail.
+   * Opens and syncs an existing log, dropping a torn tail or restoring it from its copy.
    *
    * @throws CorruptDataException if the newest segment is lost, or a completed append is damaged
    */
@@ -80,13 +82,30 @@ public final class Log extends LogReader implements Closeable {
     SegmentPool pool =
         new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
     tail.files().stream().filter(id -> !live.contains(id)).forEach(pool::release);
+    BatchCopy copy = tail.usedCopy();
     SegmentWriter writer =
-        new SegmentWriter(disk, directory, live.getLast(), options, tail.endOffset());
-    Log log = new Log(disk, directory, options, tail.layout(), tail.memberships(), pool, writer);
+        new SegmentWriter(
+            disk,
+            directory,
+            live.getLast(),
+            options,
+            copy == null ? tail.endOffset() : copy.offset());
+    Log log =
+        new Log(
+            disk,
+            directory,
+            options,
+            tail.layout(),
+            tail.memberships(),
+            pool,
+            writer,
+            tail.nextMarkSlot());
     try {
-      // An earlier build, or a process that ended within an append, has not recorded this end.
-      var _ = log.newestFile.readMark();
-      log.newestFile.writeMark(writer);
+      if (copy != null) {
+        writer.append(copy.bytes().duplicate(), null);
+      }
+      // The previous process may not have recorded this end durably.
+      log.newestFile.syncMark(writer.getEnd());
       return log;
     } catch (IOException failure) {
       try (log) {
@@ -115,8 +134,7 @@ public final class Log extends LogReader implements Closeable {
     if (replacesSuffix || offset + batchBytes > writer.getSizeBytes()) {
       switchSegment(firstIndex, entries);
     } else {
-      writer.append(batch, batchBytes);
-      newestFile.writeMark(writer);
+      newestFile.appendBatch(writer, writer.encodeBatch(batch, batchBytes));
       batchOffsets.record(writer.getId(), entries, offset);
       publishEntries(entries);
     }
@@ -219,6 +237,11 @@ public final class Log extends LogReader implements Closeable {
     pool.prepareSpare(computeSpareBytes(layout.sumSegmentBytes(0)));
   }
 
+  /** Keeps {@link #close} from writing, so that data which is set aside stays as it was found. */
+  public void omitFinalMark() {
+    newestFile.omitFinalMark();
+  }
+
   @Override
   public void close() throws IOException {
     closed = true;
@@ -250,7 +273,8 @@ public final class Log extends LogReader implements Closeable {
         next.preallocate(batchBytes);
       }
       Segment segment = new Segment(next.getId(), firstIndex, next.getSizeBytes());
-      next.append(new Batch(snapshot.startSegment(segment), entries), batchBytes);
+      next.append(
+          next.encodeBatch(new Batch(snapshot.startSegment(segment), entries), batchBytes), null);
       writer = next;
       publishSegment(segment, entries);
     } catch (IOException failure) {
@@ -258,7 +282,7 @@ public final class Log extends LogReader implements Closeable {
       next.close();
       throw failure;
     }
-    newestFile.writeMark(next);
+    newestFile.syncMark(next.getEnd());
   }
 
   private synchronized void publishEntries(List<LogEntry> entries) {

@@ -16,6 +16,8 @@ public record LogOptions(int blockSize, int minSegmentBytes, int maxSegmentBytes
   public static final LogOptions DEFAULT =
       new LogOptions(LocalDisk.BLOCK_SIZE, 1 << 20, 32 << 20, 256 << 10);
 
+  private static final int MAX_COPY_BLOCK_COUNT = 16;
+
   public LogOptions {
     if (blockSize < BatchHeader.SIZE
         || minSegmentBytes > maxSegmentBytes
@@ -25,6 +27,11 @@ public record LogOptions(int blockSize, int minSegmentBytes, int maxSegmentBytes
           "log sizes must be positive multiples of blockSize %d, with min <= max: %d, %d, %d"
               .formatted(blockSize, minSegmentBytes, maxSegmentBytes, bufferBytes));
     }
+  }
+
+  /** Returns the size of the largest batch that is copied. It is part of the format. */
+  int getMaxCopyBytes() {
+    return Math.min(MAX_COPY_BLOCK_COUNT * blockSize, alignToBlock(minSegmentBytes / 2));
   }
 
   /** Rounds {@code byteCount} up to a whole number of blocks. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The read side of a log. Reads take no lock, and may race with appends and compaction. */
 public sealed class LogReader permits Log {
@@ -22,6 +23,10 @@ public sealed class LogReader permits Log {
   final String directory;
   final LogOptions options;
   final BatchOffsets batchOffsets;
+
+  /** Replaces the last batch of a read-only log, which is damaged in its segment. */
+  private @Nullable BatchCopy lastBatchCopy;
+
   volatile LogLayout layout;
   volatile boolean closed;
 
@@ -36,7 +41,15 @@ public sealed class LogReader permits Log {
   /** Opens the log in {@code directory} without modifying it. A torn tail is ignored. */
   public static LogReader openReadOnly(Disk disk, String directory, LogOptions options)
       throws IOException {
-    return new LogReader(disk, directory, options, LogTail.scan(disk, directory, options).layout());
+    LogTail tail = LogTail.scan(disk, directory, options);
+    LogReader log = new LogReader(disk, directory, options, tail.layout());
+    log.lastBatchCopy = tail.usedCopy();
+    return log;
+  }
+
+  /** Returns whether the last batch is damaged in its segment, and is read from its copy. */
+  public boolean hasDamagedLastBatch() {
+    return lastBatchCopy != null;
   }
 
   /** Returns the positions of the durable entries. */
@@ -120,7 +133,7 @@ public sealed class LogReader permits Log {
   }
 
   private void verifySegment(Segment segment, LogIndex lastIndex) throws IOException {
-    try (SegmentReader reader = new SegmentReader(disk, directory, segment.id(), options, 0)) {
+    try (SegmentReader reader = openSegment(segment, 0)) {
       reader.checkSize(segment);
       LogIndex verifiedIndex = segment.firstIndex().previous();
       do {
@@ -133,6 +146,12 @@ public sealed class LogReader permits Log {
         }
       } while (lastIndex.isAfter(verifiedIndex));
     }
+  }
+
+  private SegmentReader openSegment(Segment segment, long offset) throws IOException {
+    SegmentReader reader = new SegmentReader(disk, directory, segment.id(), options, offset);
+    reader.setCopy(lastBatchCopy);
+    return reader;
   }
 
   private boolean isInLog(Segment segment) {
@@ -177,8 +196,7 @@ public sealed class LogReader permits Log {
       List<LogEntry> entries)
       throws IOException {
     long startOffset = batchOffsets.findOffset(segment.id(), firstIndex);
-    try (SegmentReader reader =
-        new SegmentReader(disk, directory, segment.id(), options, startOffset)) {
+    try (SegmentReader reader = openSegment(segment, startOffset)) {
       LogIndex next = firstIndex;
       while (true) {
         long batchOffset = reader.getOffset();

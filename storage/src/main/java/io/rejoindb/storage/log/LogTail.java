@@ -20,9 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param endOffset the end of the last intact batch in the layout's last segment
  * @param files every segment file in the directory, in ascending order
  * @param memberships those of the layout's last segment
+ * @param usedCopy replaces the last batch, which is damaged in its segment
+ * @param nextMarkSlot see {@link NewestSegmentFile.Contents}
  */
 record LogTail(
-    LogLayout layout, long endOffset, List<SegmentId> files, MembershipIndex memberships) {
+    LogLayout layout,
+    long endOffset,
+    List<SegmentId> files,
+    MembershipIndex memberships,
+    @Nullable BatchCopy usedCopy,
+    int nextMarkSlot) {
 
   /** On a busy disk, each read waits behind other writes for about as long, whatever its size. */
   private static final int BUFFERS_PER_READ = 16;
@@ -34,7 +41,8 @@ record LogTail(
     }
     disk.syncDirectory(directory);
     // This precedes the listing, because another process may be appending to the log.
-    EndMark mark = new NewestSegmentFile(disk, directory, options).readMark();
+    NewestSegmentFile.Contents recorded = NewestSegmentFile.readContents(disk, directory, options);
+    EndMark mark = recorded.mark();
     List<SegmentId> files = listSegmentFiles(disk, directory);
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer =
@@ -50,13 +58,24 @@ record LogTail(
               directory + " has lost its segment " + mark.segmentNumber() + ", or its first batch");
         }
         try (SegmentReader reader = new SegmentReader(disk, directory, id, options, 0, buffer)) {
-          LogTail tail = readTail(reader, id, files);
+          BatchCopy copy = recorded.findLastCopy(id);
+          EndMark copyStart = new EndMark(id.number(), copy == null ? 0 : copy.offset());
+          // A batch before the mark was not torn, so its damage is reported.
+          reader.setCopy(mark.isAfter(copyStart) ? null : copy);
+          LogTail tail = readTail(reader, id, files, recorded.nextMarkSlot());
           if (tail != null) {
-            if (mark.isAfter(new EndMark(id.number(), tail.endOffset()))) {
+            EndMark end = new EndMark(id.number(), tail.endOffset());
+            EndMark syncedEnd = mark.isAfter(copyStart) ? mark : copyStart;
+            if (syncedEnd.isAfter(end)) {
               throw reader.describeCorruption(
-                  "batches were synced up to offset " + mark.endOffset());
+                  "batches were synced up to offset " + syncedEnd.endOffset());
             }
-            reader.sync();
+            if (end.isAfter(mark)) {
+              reader.sync();
+            }
+            if (tail.usedCopy() != null) {
+              NewestSegmentFile.syncContents(disk, directory);
+            }
             return tail;
           }
         }
@@ -75,7 +94,8 @@ record LogTail(
 
   /** Returns the tail after the segment's last intact batch, or null if it has none. */
   private static @Nullable LogTail readTail(
-      SegmentReader reader, SegmentId id, List<SegmentId> files) throws IOException {
+      SegmentReader reader, SegmentId id, List<SegmentId> files, int nextMarkSlot)
+      throws IOException {
     Batch batch = reader.readBatch();
     if (batch == null) {
       reader.checkNoLaterBatch();
@@ -99,7 +119,13 @@ record LogTail(
       throw reader.describeCorruption(broken.toString());
     }
     reader.checkNoLaterBatch();
-    return new LogTail(removeCompacted(layout, files), reader.getOffset(), files, memberships);
+    return new LogTail(
+        removeCompacted(layout, files),
+        reader.getOffset(),
+        files,
+        memberships,
+        reader.findUsedCopy(),
+        nextMarkSlot);
   }
 
   /**

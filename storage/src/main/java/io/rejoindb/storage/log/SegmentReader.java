@@ -1,5 +1,7 @@
 package io.rejoindb.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.MalformedDataException;
 import io.rejoindb.platform.disk.Checksums;
@@ -23,6 +25,8 @@ final class SegmentReader implements Closeable {
   private ByteBuffer window;
   private long windowOffset;
   private long offset;
+  private @Nullable BatchCopy copy;
+  private @Nullable BatchCopy usedCopy;
 
   SegmentReader(Disk disk, String directory, SegmentId id, LogOptions options, long offset)
       throws IOException {
@@ -43,6 +47,16 @@ final class SegmentReader implements Closeable {
     this.sizeBytes = file.size() / options.blockSize() * options.blockSize();
   }
 
+  /** Lets {@code replacement} stand in for its batch, if that is in this segment and damaged. */
+  void setCopy(@Nullable BatchCopy replacement) {
+    copy = replacement != null && replacement.segment().equals(id) ? replacement : null;
+  }
+
+  /** Returns the copy that has stood in for a damaged batch, cut to that batch's length. */
+  @Nullable BatchCopy findUsedCopy() {
+    return usedCopy;
+  }
+
   /** Returns the offset of the batch that {@link #readBatch} reads next. */
   long getOffset() {
     return offset;
@@ -51,17 +65,40 @@ final class SegmentReader implements Closeable {
   /** Returns the next batch and advances, or returns null if there is no intact batch here. */
   @Nullable Batch readBatch() throws IOException {
     BatchHeader header = readHeader(offset);
-    if (header == null || header.payloadLength() > sizeBytes - offset - BatchHeader.SIZE) {
+    Batch batch =
+        header == null || header.payloadLength() > sizeBytes - offset - BatchHeader.SIZE
+            ? null
+            : decodeBatch(header, load(offset, computeBatchBytes(header)));
+    return batch == null && copy != null && copy.offset() == offset ? readCopy(copy) : batch;
+  }
+
+  private @Nullable Batch readCopy(BatchCopy source) throws CorruptDataException {
+    BatchHeader header = requireNonNull(BatchHeader.read(source.bytes(), id, offset));
+    if (header.payloadLength() > source.bytes().limit() - BatchHeader.SIZE) {
       return null;
     }
-    int batchBytes = options.alignToBlock(BatchHeader.SIZE + header.payloadLength());
-    ByteBuffer payload = load(offset, batchBytes).slice(BatchHeader.SIZE, header.payloadLength());
+    ByteBuffer bytes = source.bytes().slice(0, computeBatchBytes(header));
+    Batch batch = decodeBatch(header, bytes);
+    if (batch != null) {
+      usedCopy = new BatchCopy(id, source.offset(), bytes);
+    }
+    return batch;
+  }
+
+  private int computeBatchBytes(BatchHeader header) {
+    return options.alignToBlock(BatchHeader.SIZE + header.payloadLength());
+  }
+
+  /** Returns the batch in {@code bytes} and advances, or returns null if it is damaged. */
+  private @Nullable Batch decodeBatch(BatchHeader header, ByteBuffer bytes)
+      throws CorruptDataException {
+    ByteBuffer payload = bytes.slice(BatchHeader.SIZE, header.payloadLength());
     if (Checksums.compute(payload) != header.payloadChecksum()) {
       return null;
     }
     try {
       Batch batch = Decoder.decode(payload, Batch::read);
-      offset += batchBytes;
+      offset += bytes.limit();
       return batch;
     } catch (MalformedDataException malformed) {
       throw describeCorruption(malformed.toString());

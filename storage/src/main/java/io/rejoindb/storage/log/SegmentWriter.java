@@ -5,9 +5,11 @@ import io.rejoindb.platform.disk.Checksums;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.Disk.OpenMode;
 import io.rejoindb.platform.disk.DiskFile;
+import io.rejoindb.storage.log.NewestSegmentFile.EndMark;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends batches to one preallocated segment. */
 final class SegmentWriter implements Closeable {
@@ -50,6 +52,10 @@ final class SegmentWriter implements Closeable {
     return offset;
   }
 
+  EndMark getEnd() {
+    return new EndMark(id.number(), offset);
+  }
+
   /** Returns the number of bytes that {@code batch} occupies, with header and padding. */
   int computeBatchBytes(Batch batch) {
     return options.alignToBlock(BatchHeader.SIZE + Encoder.computeSize(batch, Batch::write));
@@ -71,15 +77,25 @@ final class SegmentWriter implements Closeable {
     sizeBytes = Math.max(sizeBytes, minimumBytes);
   }
 
-  /** Writes and syncs {@code batch}, whose {@code batchBytes} fit in the file. */
-  void append(Batch batch, int batchBytes) throws IOException {
+  /** Returns the {@code batchBytes} of the next batch, in a buffer that the next call reuses. */
+  ByteBuffer encodeBatch(Batch batch, int batchBytes) {
     ByteBuffer buffer = getBuffer(batchBytes);
     Encoder.encode(batch, Batch::write, buffer.position(BatchHeader.SIZE));
     ByteBuffer payload = buffer.slice(BatchHeader.SIZE, buffer.position() - BatchHeader.SIZE);
     new BatchHeader(payload.remaining(), Checksums.compute(payload)).write(buffer, id, offset);
     buffer.put(padding, 0, buffer.remaining());
-    file.write(buffer.position(0), offset);
-    file.sync();
+    return buffer.position(0);
+  }
+
+  /** Writes and syncs {@code batch}, which fits in the file. {@code copyFile} is synced with it. */
+  void append(ByteBuffer batch, @Nullable DiskFile copyFile) throws IOException {
+    int batchBytes = batch.remaining();
+    file.write(batch, offset);
+    if (copyFile == null) {
+      file.sync();
+    } else {
+      file.syncWith(copyFile);
+    }
     offset += batchBytes;
   }
 

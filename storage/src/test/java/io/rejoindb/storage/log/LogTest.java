@@ -205,12 +205,75 @@ class LogTest {
     assertThat(readAll(log)).isEqualTo(replacement);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 100, BLOCK + 1, 2 * BLOCK + 1})
+  void theCopyReplacesADamagedLastBatchAfterACrash(int offset) throws IOException {
+    List<LogEntry> entries = createEntries(1, 1, 3, 3000);
+    log.append(entries);
+    crashLog();
+    flipBit(getSegmentPath(0), BLOCK + offset);
+    assertThat(readAll(LogReader.openReadOnly(disk, "log", SMALL_LOG))).isEqualTo(entries);
+
+    reopen();
+    Files.delete(directory.resolve("log/newest-segment"));
+    reopen();
+    assertThat(readAll(log)).isEqualTo(entries);
+  }
+
+  @Test
+  void aLostTailOfSeveralBatchesIsCorruptionAfterACrash() throws IOException {
+    byte[] emptySegment = Files.readAllBytes(getSegmentPath(0));
+    log.append(createEntries(1, 1, 1, 100));
+    log.append(createEntries(1, 2, 2, 100));
+    crashLog();
+    Files.write(getSegmentPath(0), emptySegment);
+    assertThatThrownBy(this::reopen).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void damageInABatchTooLargeForACopyIsCorruptionAfterACrash() throws IOException {
+    log.append(createEntries(1, 1, 1, 5 * BLOCK));
+    crashLog();
+    flipBit(getSegmentPath(0), BLOCK);
+    assertThatThrownBy(this::reopen).isInstanceOf(CorruptDataException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aBatchThatIsTornWithItsCopyLeavesThePreviousOneProtected(int offset) throws IOException {
+    List<LogEntry> expected = createEntries(1, 1, 1, 100);
+    log.append(expected);
+    log.append(createEntries(1, 2, 2, 100));
+    crashLog();
+    flipBit(getSegmentPath(0), 2 * BLOCK);
+    flipBit(
+        directory.resolve("log/newest-segment"), 2 * BLOCK + SMALL_LOG.getMaxCopyBytes() + offset);
+    assertThat(readAll(LogReader.openReadOnly(disk, "log", SMALL_LOG))).isEqualTo(expected);
+
+    flipBit(getSegmentPath(0), BLOCK);
+    if (offset == 0) {
+      reopen();
+      assertThat(readAll(log)).isEqualTo(expected);
+    } else {
+      assertThatThrownBy(this::reopen).isInstanceOf(CorruptDataException.class);
+    }
+  }
+
   /** Leaves the files as a crash does before the append returns. */
   private void appendWithoutEndMark(List<LogEntry> entries) throws IOException {
     Path newestFile = directory.resolve("log/newest-segment");
     byte[] previousContents = Files.readAllBytes(newestFile);
     log.append(entries);
+    log.close();
     Files.write(newestFile, previousContents);
+  }
+
+  /** Leaves the files as a crash does after the last append has returned. */
+  private void crashLog() throws IOException {
+    Path newestFile = directory.resolve("log/newest-segment");
+    byte[] contents = Files.readAllBytes(newestFile);
+    log.close();
+    Files.write(newestFile, contents);
   }
 
   private Path getSegmentPath(int ordinal) throws IOException {
