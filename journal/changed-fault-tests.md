@@ -378,7 +378,7 @@ These answer the weaknesses that the second readings found.
 | Check | Now |
 | --- | --- |
 | `SeededRun.requireRebuild` | The limit is 30 requests again, and only a volume that the last refusal names is emptied. The ballot and the final checks follow a rebuild, also in `MoveRun`. |
-| `Operator.declareAwaitedVolumesLost` | It declares only members that are already damaged, and only if they and the retired names outnumber the intact witness voters. Any other wait fails the seed. |
+| `Operator.declareAwaitedVolumesLost` | It declares only members that are already damaged, and only if they and the silent members outnumber the intact witness voters. Any other wait fails the seed. |
 | `Operator.lacksMajority` | A member on an ancestor is excused only if it has never committed in the forced history. |
 | `Operator.isBehindAbandonedEpoch` | For an unknown history it requires that refusal, other known histories, and no committed write of a client. Counting every acknowledged entry failed seed 2435, in which an unconfirmed leader had committed only its own entries. |
 | The mutants of ballots | `BallotMutationTest` runs the three dropped ones against `RandomBallotsTest`, and one that ignores the rows of unconfirmed owners. |

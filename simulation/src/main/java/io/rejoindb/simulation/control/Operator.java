@@ -111,7 +111,10 @@ public final class Operator {
     return true;
   }
 
-  /** Returns whether the awaited members are damaged, and outnumber the intact witness voters. */
+  /**
+   * Returns whether the awaited members are damaged, and with the silent ones outnumber the intact
+   * witness voters.
+   */
   private boolean mustWaitForVolumes(ReplicaStatus status) {
     RecoveryObstacle obstacle = status.obstacle();
     if (obstacle == null || obstacle.kind() != RecoveryObstacle.Kind.WAITING_FOR_VOLUMES) {
@@ -122,7 +125,11 @@ public final class Operator {
     long silentCount =
         membership.seats().stream()
             .filter(seat -> !seat.isWitness() && !seat.isAbsent())
-            .filter(seat -> members.stream().noneMatch(member -> member.name().equals(seat.name())))
+            .filter(seat ->
+                members.stream()
+                    .noneMatch(member ->
+                        member.name().equals(seat.name())
+                            && scheduler.findResponsiveCore(member) != null))
             .count();
     return members.stream()
             .filter(member -> obstacle.members().contains(member.name()))
