@@ -6,12 +6,15 @@
 
 **Cause.** Each slot got an equal share of a 32 MiB sample, here 4 KiB of rows, whose mean size was multiplied by the slot's key count.
 
-**Partial fix.** Up to four further rounds share 32 MiB of rows by the estimated sizes, so a slot that appears large is read further, here to its end.
+**First fix.** Up to four further rounds share 32 MiB of rows by the estimated sizes, so a slot that appears large is read further, here to its end.
 
 Omitting a sample's largest record was rejected, because it underestimates a slot in which some share of the values is large. So was scaling all slots down to the size of the store: the sizes are uncompressed, and the correct estimates would shrink too.
 
 **Cost.** If the slots are uneven, a measurement reads up to 128 MiB more. If they are even, it reads nothing more.
 
-**Open.** If such slots together have far more than 32 MiB of rows, each large first value still counts as often as the sample fits into its slot. The error is an overestimate, which can refuse a move.
+**Second fix.** In slots with far more than 32 MiB of rows, a large first value was still multiplied. The first quarter to half of a sample is now counted once, and only the rest is extrapolated.
+Records are skipped by position and not by size, so a slot in which some share of the values is large is not underestimated on average.
 
-**Tests.** `SlotSizesTest.largeFirstValuesDoNotInflateTheirSlots`. `largeFirstValuesDoNotInflateSlotsThatExceedTheRefinedSample` is expected to fail.
+**Open.** A rare large value in the later part of a sample is still multiplied, by up to twice as much as before. Only exact byte counts for each slot would remove that error.
+
+**Tests.** `SlotSizesTest.largeFirstValuesDoNotInflateTheirSlots` and `largeFirstValuesDoNotInflateSlotsThatExceedTheRefinedSample`. `largeValueAtTheEndOfASampleDoesNotInflateItsSlot` is expected to fail.

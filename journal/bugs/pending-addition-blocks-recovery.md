@@ -22,3 +22,6 @@ A mark in `group-changes` changes its format. An outdated copy of that file, or 
 
 Since every recovery waits for its observers, this also applies to intact volumes. At first it blocked clusters of two and three groups too, and their slot moves, as an independent test found.
 Those now count an added group only once a ballot lists it. A copy from before that ballot still meets the older observers, which a single group lacks. The test is now `groupRecoversBeforeAnAddedGroupIsCreated`.
+
+**Publishing a group only after its creation** was considered and not built. The existing machines would need `group-changes` a second time, after the creation.
+An operator who follows the released procedure copies it once, and the first group would then recover from old copies without asking its observers. That risks a lost write to avoid a wait that `status` explains.

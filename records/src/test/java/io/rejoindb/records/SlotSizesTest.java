@@ -53,11 +53,20 @@ class SlotSizesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A large first value is multiplied by the share of its slot that remains unread",
-      withExceptions = AssertionError.class)
   void largeFirstValuesDoNotInflateSlotsThatExceedTheRefinedSample() {
     assertSizesWithLargeFirstValues(1 << 20, 32 << 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A large value late in a sample is multiplied by the unread share of its slot",
+      withExceptions = AssertionError.class)
+  void largeValueAtTheEndOfASampleDoesNotInflateItsSlot() {
+    for (int index = 0; index < 1000; index++) {
+      group.call("SET {a}%03d %s".formatted(index, "x".repeat(index == 12 ? 1 << 20 : 100)));
+    }
+
+    assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT)).isLessThan(2L << 20);
   }
 
   private void assertSizesWithLargeFirstValues(int largeValueBytes, int refinementBytes) {

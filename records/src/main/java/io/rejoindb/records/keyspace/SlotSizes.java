@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The key count and uncompressed size of each slot. Both are exact for a slot with few keys. The
- * others share the remaining keys by their size on disk, and their first keys give the mean size.
- * That size on disk omits blob files, so what they hold beyond the result is added afterwards. A
- * slot that appears large gets a larger sample, since its first records may be outliers.
+ * others share the remaining keys by their size on disk, and the later part of a sample of their
+ * first keys gives the mean size. That size on disk omits blob files, so what they hold beyond the
+ * result is added afterwards. A slot that appears large gets a larger sample, since its first
+ * records may be outliers.
  */
 public final class SlotSizes {
   public static final SlotSizes EMPTY = new SlotSizes(0);
@@ -39,6 +40,9 @@ public final class SlotSizes {
 
   /** A smaller difference is within the error of the estimate of the blob files. */
   private static final double MIN_MISSING_BLOB_SHARE = 0.1;
+
+  /** The sums over the first {@code keyCount} records of a {@link Sample}. */
+  private record Prefix(long keyCount, long sizeBytes, long blobBytes) {}
 
   /** A slot's first records. */
   private static final class Sample {
@@ -56,6 +60,11 @@ public final class SlotSizes {
     @Nullable RowRange unreadRange;
 
     long unreadDiskBytes;
+
+    /** Up to half of the records. They are counted, but not extrapolated. */
+    Prefix skippedPrefix = new Prefix(0, 0, 0);
+
+    Prefix nextSkippedPrefix = skippedPrefix;
 
     Sample(int slot) {
       this.slot = slot;
@@ -92,6 +101,10 @@ public final class SlotSizes {
       tableBytes += rowBytes - rowBlobBytes + BLOB_REFERENCE_BYTES;
       // Small fields count too, which can only make the missing bytes too few.
       blobBytes += rowBlobBytes + externalBytes;
+      if (Long.bitCount(keyCount) == 1) {
+        skippedPrefix = nextSkippedPrefix;
+        nextSkippedPrefix = new Prefix(keyCount, sizeBytes, blobBytes);
+      }
     }
   }
 
@@ -160,8 +173,10 @@ public final class SlotSizes {
       }
       long addedCount = Math.max(1, Math.round(keysPerByte * sample.unreadDiskBytes));
       sizes.keyCounts[slot] += addedCount;
-      sizes.sizeBytes[slot] += sample.sizeBytes / sampledCount * addedCount;
-      missingBlobBytes -= sample.blobBytes / sampledCount * addedCount;
+      Prefix skipped = sample.skippedPrefix;
+      long laterCount = sampledCount - skipped.keyCount();
+      sizes.sizeBytes[slot] += (sample.sizeBytes - skipped.sizeBytes()) / laterCount * addedCount;
+      missingBlobBytes -= (sample.blobBytes - skipped.blobBytes()) / laterCount * addedCount;
       // The table bytes decide if no sample has a large value. A slot has at least one unread row.
       blobWeights.put(
           slot,
