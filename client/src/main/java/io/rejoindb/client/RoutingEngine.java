@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The routing and retry logic of {@link RejoinClient}, for a proxy that has its own event loops. It
@@ -55,6 +56,19 @@ public final class RoutingEngine {
     return startCall(Command.createRouted(words, slot, isWrite).withLargeReply(), listener);
   }
 
+  /** Like {@link #submit}, for a read that goes to {@code groupId} whoever owns {@code slot}. */
+  public void submitToGroup(byte[][] words, int slot, int groupId, Consumer<Reply> listener) {
+    EngineHost host = context.host();
+    EngineCall handle =
+        new EngineCall(
+            Command.createRouted(words, slot, false),
+            listener,
+            host.getNanos(),
+            host.getWallClockMillis());
+    handle.call.groupId = groupId;
+    startCall(handle);
+  }
+
   private CallHandle startCall(Command<Reply> command, Consumer<Reply> listener) {
     EngineHost host = context.host();
     return startCall(new EngineCall(command, listener, host.getNanos(), host.getWallClockMillis()));
@@ -76,8 +90,17 @@ public final class RoutingEngine {
    * onWake} runs whenever that command should be repeated. It must not call this engine.
    */
   public String addWaiter(int slot, Runnable onWake) {
+    return addWaiter(() -> findGroupHint(slot), onWake);
+  }
+
+  /** Like {@link #addWaiter(int, Runnable)}, for a command of {@link #submitToGroup}. */
+  public String addGroupWaiter(int groupId, Runnable onWake) {
+    return addWaiter(() -> groupId, onWake);
+  }
+
+  private String addWaiter(IntSupplier groupHint, Runnable onWake) {
     String id = context.host().createUniqueId().toString();
-    context.wakeListeners().addListener(id, () -> findGroupHint(slot), onWake);
+    context.wakeListeners().addListener(id, groupHint, onWake);
     return id;
   }
 

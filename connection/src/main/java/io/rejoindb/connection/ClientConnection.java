@@ -237,6 +237,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public void failPushes() {
+    pushes.markOverflowed();
+    execute(this::advance);
+  }
+
+  @Override
   public void abort() {
     if (!isInState(CLOSED)) {
       loop.getMetrics().addCount(ConnectionCounter.CONNECTIONS_ABORTED, 1);
@@ -550,6 +556,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     writer.discardReplies();
     output.flush();
     backend.getTransaction().release();
+    backend.onClosed();
     flowControl.releaseReservation();
   }
 }

@@ -23,6 +23,7 @@ import io.rejoindb.frontend.routing.TopologyLocator;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.HandoverState;
 import io.rejoindb.frontend.state.LocalReplica;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.records.routing.Forwarder;
@@ -58,7 +59,8 @@ public final class Frontend {
       RequestService requests,
       ConnectionLoops loops,
       Consumer<Channel> tlsInitializer,
-      Consumer<AuditEvent> auditOutput) {
+      Consumer<AuditEvent> auditOutput,
+      MessageHub messageHub) {
     this.loops = loops;
 
     coreLoop = loops.getCoreLoop().getEventLoop();
@@ -80,7 +82,8 @@ public final class Frontend {
             new TopologyReplies(topology),
             new Diagnostics(replica::getTime),
             new RequestMirror(),
-            new HandoverState(new NettyTaskLoop(coreLoop)));
+            new HandoverState(new NettyTaskLoop(coreLoop)),
+            messageHub);
     port =
         new ClientPort(
             context.connections(),
@@ -104,7 +107,8 @@ public final class Frontend {
       RequestService requests,
       EventLoop coreLoop,
       Consumer<Channel> tlsInitializer,
-      Consumer<AuditEvent> auditOutput) {
+      Consumer<AuditEvent> auditOutput,
+      MessageHub messageHub) {
     FrontendOptions options = FrontendOptions.createDefault();
     return new Frontend(
         options,
@@ -115,7 +119,8 @@ public final class Frontend {
         requests,
         new ConnectionLoops(coreLoop, options.workerLoopCount()),
         tlsInitializer,
-        auditOutput);
+        auditOutput,
+        messageHub);
   }
 
   /**
@@ -142,7 +147,8 @@ public final class Frontend {
             requests,
             new ConnectionLoops(coreLoop, options.workerLoopCount(), loopFactory),
             _ -> {},
-            _ -> {});
+            _ -> {},
+            MessageHub.createUnused());
     var _ = frontend.port.scheduleEviction();
     return frontend;
   }

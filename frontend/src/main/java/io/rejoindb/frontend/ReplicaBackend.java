@@ -131,6 +131,12 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   }
 
   @Override
+  public void onClosed() {
+    client.getSubscriber().reset();
+    context.requests().getMessageLog().removeReader(client.getSession().getId());
+  }
+
+  @Override
   public void recordInput(int byteCount) {
     pipelineOrder.recordInput(byteCount);
   }

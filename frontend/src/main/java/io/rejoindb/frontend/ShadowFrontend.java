@@ -16,6 +16,7 @@ import io.rejoindb.frontend.diagnostics.Diagnostics;
 import io.rejoindb.frontend.mirror.RequestMirror;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.HandoverState;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.transport.NettyTaskLoop;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +70,8 @@ public final class ShadowFrontend {
             new Diagnostics(served.replica()::getTime),
             // These two are never connected, so a mirrored request cannot leave the process.
             new RequestMirror(),
-            new HandoverState(new NettyTaskLoop(eventLoop)));
+            new HandoverState(new NettyTaskLoop(eventLoop)),
+            MessageHub.createUnused());
     port =
         new ClientPort(
             connections,

@@ -16,6 +16,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.topology.Topology;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.TransportSecurity;
@@ -80,7 +81,8 @@ final class FrontendFixture implements AutoCloseable {
             replica.records.getRequestService(),
             new ConnectionLoops(coreLoop, options.workerLoopCount()),
             security::secureInbound,
-            auditEvents::add);
+            auditEvents::add,
+            MessageHub.createUnused());
     var binding = frontend.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socketAddress = (InetSocketAddress) binding.syncUninterruptibly().channel().localAddress();
   }

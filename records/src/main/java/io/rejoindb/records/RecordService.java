@@ -9,6 +9,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -34,6 +35,7 @@ import io.rejoindb.store.rocks.StoreListener;
 import io.rejoindb.store.state.GroupState;
 import io.rejoindb.store.state.RowView;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -311,7 +313,13 @@ public final class RecordService {
 
     @Override
     public void onOpened(RocksStateStore opened) {
+      requests.getMessageLog().startAt(opened.getAppliedIndex().value());
       store = opened;
+    }
+
+    @Override
+    public void onEntriesWritten(List<LogEntry> entries) {
+      requests.getMessageLog().addEntries(entries);
     }
 
     @Override

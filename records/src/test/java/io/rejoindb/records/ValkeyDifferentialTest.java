@@ -6,7 +6,6 @@ import static io.rejoindb.records.TestConnection.splitWords;
 import static io.rejoindb.records.row.ChunkedValue.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.resp.Reply;
@@ -169,7 +168,7 @@ class ValkeyDifferentialTest extends ServingFixture {
             .toList();
     assertThat(CommandSpecs.getAll())
         .filteredOn(command -> command.isSupported() && !command.getGroup().equals("record"))
-        .filteredOn(command -> !command.hasFlag(CommandFlag.RUNS_SCRIPT))
+        .filteredOn(command -> !Set.of("scripting", "pubsub").contains(command.getGroup()))
         .map(CommandSpec::getName)
         .filteredOn(name -> !covered.contains(name))
         .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey", "memory");

@@ -109,6 +109,49 @@ class GatewayCommandsTest {
             "ERR the script exceeds the limit on execution time; it has changed nothing", "nil");
   }
 
+  @Test
+  void messagesReachSubscribersOfEveryProcess() throws Exception {
+    LocalCluster cluster = startCluster();
+    ServerProcess gateway = cluster.startGateway();
+    ServerProcess namespaceGateway = cluster.startGateway("--namespace", "jobs");
+    TextConnection publisher = connect(gateway);
+    TextConnection subscriber = connect(gateway);
+    TextConnection direct = connect(cluster.getAllProcesses().getFirst());
+    TextConnection inside = connect(namespaceGateway);
+
+    assertThat(
+            subscriber.sendPipeline("SUBSCRIBE a", "SSUBSCRIBE a", "PING", "GET a").subList(0, 3))
+        .containsExactly("[subscribe, a, 1]", "[ssubscribe, a, 1]", "[pong, ]");
+    assertThat(direct.sendPipeline("HELLO 3", "PSUBSCRIBE *a", "PING"))
+        .endsWith("[psubscribe, *a, 1]", "PONG");
+    assertThat(inside.call("SUBSCRIBE a")).isEqualTo("[subscribe, a, 1]");
+    assertThat(
+            publisher.sendPipeline(
+                "RJ.TXN a DO 3 PUBLISH a aborted DO 3 RENAME a a",
+                "PUBLISH a 1",
+                "SPUBLISH a 2",
+                "PUBSUB NUMSUB a b",
+                "WAIT 1 0"))
+        .endsWith("1", "1", "[a, 1, b, 0]", "1");
+    assertThat(List.of(subscriber.readReply(), subscriber.readReply(), direct.readReply()))
+        .containsExactly("[message, a, 1]", "[smessage, a, 2]", "[pmessage, *a, a, 1]");
+
+    // The script runs in the slot of b, which is in another group than a.
+    publisher.call("EVAL redis.call('publish','a',3) 1 b");
+    assertThat(List.of(subscriber.readReply(), direct.readReply()))
+        .containsExactly("[message, a, 3]", "[pmessage, *a, a, 3]");
+    assertThat(
+            connect(namespaceGateway)
+                .sendPipeline("SELECT 1", "MULTI", "INCR n", "PUBLISH a 4", "EXEC"))
+        .endsWith("[1, 1]");
+    assertThat(List.of(inside.readReply(), direct.readReply()))
+        .containsExactly("[message, a, 4]", "[pmessage, *a, {jobs}:0:a, 4]");
+
+    assertThat(
+            subscriber.sendPipeline("UNSUBSCRIBE", "RESET", "PUBLISH a 5", "PUBSUB SHARDCHANNELS"))
+        .containsExactly("[unsubscribe, a, 0]", "RESET", "0", "[]");
+  }
+
   private static void checkStandaloneHandshake(TextConnection client) throws IOException {
     assertThat(client.call("INFO")).contains("redis_mode:standalone", "cluster_enabled:0");
     assertThat(client.call("CLUSTER SLOTS")).contains("cluster support disabled");

@@ -89,6 +89,11 @@ public final class Namespace {
     return stored;
   }
 
+  /** Returns the stored form of a channel, which all databases share. */
+  public byte[] addChannelPrefix(byte[] channel) {
+    return withDatabase(0).addPrefix(channel);
+  }
+
   /** Returns the client's form of a stored key, or {@code reply} if it is no bulk string. */
   public Reply removePrefix(Reply reply) {
     return reply instanceof Reply.Bulk(byte[] array, int offset, int length)
@@ -132,6 +137,10 @@ public final class Namespace {
   private UnaryOperator<Reply> collectReplacements(
       CommandSpec spec, byte[][] words, IdentityHashMap<byte[], byte[]> replacements) {
     Consumer<byte[]> keyVisitor = key -> replacements.put(key, addPrefix(key));
+    if (spec.hasFlag(CommandFlag.PUBLISHES)) {
+      replacements.put(words[1], addChannelPrefix(words[1]));
+      return UnaryOperator.identity();
+    }
     if (isEval(spec)) {
       spec.listKeys(words).forEach(replacements::remove);
       replacements.put(words[0], convertEval(spec).getName().getBytes(US_ASCII));

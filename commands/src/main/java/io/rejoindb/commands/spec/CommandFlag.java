@@ -16,6 +16,8 @@ public enum CommandFlag {
   RUNS_SCRIPT,
   /** Outside a transaction, it waits for elements; see {@link BlockingCall}. */
   BLOCKING,
+  /** It publishes a message to the channel in its first argument. */
+  PUBLISHES,
   /** {@code MULTI} cannot queue it. */
   NO_MULTI,
   /** Neither {@code RJ.TXN} nor {@code RJ.ONCE} can run it, although it has a key. */

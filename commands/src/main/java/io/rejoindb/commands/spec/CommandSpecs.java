@@ -51,6 +51,7 @@ public final class CommandSpecs {
             KeySpecs.createSpecs(),
             RecordSpecs.createSpecs(),
             ScriptSpecs.createSpecs(),
+            ChannelSpecs.createSpecs(),
             RouterSpecs.createSpecs(),
             OutOfScopeSpecs.createSpecs())
         .flatMap(List::stream)

@@ -25,13 +25,6 @@ final class OutOfScopeSpecs {
         """);
     addGroup(specs, "serialized values", "dump restore migrate");
     addGroup(specs, "functions", "fcall fcall_ro");
-    addGroup(
-        specs,
-        "pub/sub channels",
-        """
-        psubscribe publish pubsub punsubscribe spublish ssubscribe subscribe sunsubscribe
-        unsubscribe\
-        """);
     return specs;
   }
 

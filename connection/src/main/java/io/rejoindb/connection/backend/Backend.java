@@ -56,6 +56,9 @@ public interface Backend {
   /** Starts or answers the waiting requests for which that has become possible. */
   default void routeHeldRequests() {}
 
+  /** Runs once, when the socket has closed. */
+  default void onClosed() {}
+
   /** Runs before {@code byteCount} received bytes are queued. */
   default void recordInput(int byteCount) {}
 

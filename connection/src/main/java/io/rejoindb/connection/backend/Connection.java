@@ -46,6 +46,9 @@ public interface Connection {
   /** Returns whether the latest exchange belongs to a command that may block. */
   boolean isBlocking();
 
+  /** Closes the connection, because a message for it is lost. Any thread may call it. */
+  void failPushes();
+
   /** Schedules a pass after the memory budget has granted what the back end waited for. */
   void onMemoryAvailable();
 

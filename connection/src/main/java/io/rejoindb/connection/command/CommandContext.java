@@ -21,6 +21,11 @@ public interface CommandContext {
   /** Returns whether this process accepts writes. */
   boolean isPrimary();
 
+  /** Returns the number of members of a group. */
+  default int getGroupSize() {
+    return 1;
+  }
+
   /** Restores the back end's state of a new connection, for {@code RESET}. */
   default void resetBackend() {}
 

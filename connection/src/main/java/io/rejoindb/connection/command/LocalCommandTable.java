@@ -23,6 +23,7 @@ public final class LocalCommandTable<C extends CommandContext> {
             ConnectionCommands.<C>createCommands(),
             ClientCommands.<C>createCommands(),
             ScriptCommands.<C>createCommands(),
+            WaitCommands.<C>createCommands(),
             new CommandCatalog(this::listArities).<C>createCommands(),
             backendCommands)
         .flatMap(List::stream)

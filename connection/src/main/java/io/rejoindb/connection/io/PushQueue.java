@@ -32,8 +32,7 @@ public final class PushQueue {
       return Result.REFUSED;
     }
     if (!reservation.tryResize(reservation.getBytes() + message.getSizeBytes())) {
-      hasOverflowed = true;
-      close();
+      markOverflowed();
       return Result.NEEDS_PASS;
     }
     messages.add(message);
@@ -41,7 +40,13 @@ public final class PushQueue {
     return messages.size() == 1 ? Result.NEEDS_PASS : Result.QUEUED;
   }
 
-  /** Returns whether a message was lost for lack of memory. */
+  /** Records that a message is lost, and closes the queue. */
+  public synchronized void markOverflowed() {
+    hasOverflowed = true;
+    close();
+  }
+
+  /** Returns whether a message was lost. */
   public boolean hasOverflowed() {
     return hasOverflowed;
   }

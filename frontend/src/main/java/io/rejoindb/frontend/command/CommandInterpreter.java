@@ -26,6 +26,7 @@ import io.rejoindb.records.request.WatchSet;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one connection's commands, answers the local ones, and makes requests of the others. */
@@ -49,6 +50,10 @@ public final class CommandInterpreter {
   }
 
   public Exchange interpretCommand(byte[][] arguments) {
+    Exchange subscribedExchange = client.getSubscriber().tryInterpretCommand(arguments);
+    if (subscribedExchange != null) {
+      return subscribedExchange;
+    }
     CommandSpec command = CommandSpecs.find(arguments[0]);
     if (command != null && command.isSupported()) {
       Exchange exchange =
@@ -121,6 +126,11 @@ public final class CommandInterpreter {
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
     if (client.getTransaction().isOpen()) {
       return client.getTransaction().queueCommand(request, request.getSizeBytes());
+    }
+    if (command.hasFlag(CommandFlag.PUBLISHES)) {
+      UnaryOperator<Reply> mapper =
+          client.getContext().messageHub().createPublishMapper(command, arguments);
+      return new RecordExchange(request, (reply, _) -> mapper.apply(reply));
     }
     RecordExchange exchange = new RecordExchange(request);
     // A router waits with RJ.WAIT, since its other requests share the connection.

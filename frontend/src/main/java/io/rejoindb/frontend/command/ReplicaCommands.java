@@ -2,6 +2,7 @@ package io.rejoindb.frontend.command;
 
 import io.rejoindb.connection.command.LocalCommandTable;
 import io.rejoindb.frontend.state.ClientState;
+import io.rejoindb.pubsub.SubscriptionCommands;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,6 +12,8 @@ final class ReplicaCommands {
       new LocalCommandTable<>(
           Stream.of(
                   SessionCommands.createCommands(),
+                  MessageCommands.createCommands(),
+                  SubscriptionCommands.<ClientState>createCommands(),
                   ClusterCommands.createCommands(),
                   ServerCommands.createCommands(),
                   DiagnosticCommands.createCommands())

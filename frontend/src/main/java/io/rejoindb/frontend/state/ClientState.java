@@ -1,9 +1,11 @@
 package io.rejoindb.frontend.state;
 
+import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.command.CommandContext;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionContext;
+import io.rejoindb.connection.session.PushMessage;
 import io.rejoindb.connection.session.Transaction;
 import io.rejoindb.frontend.cluster.GroupRedirects;
 import io.rejoindb.frontend.cluster.ReadRedirects;
@@ -12,6 +14,8 @@ import io.rejoindb.frontend.library.ClientProfile;
 import io.rejoindb.frontend.library.DefaultConnectionDetector;
 import io.rejoindb.frontend.pipeline.PipelineOrder;
 import io.rejoindb.frontend.pipeline.Watches;
+import io.rejoindb.pubsub.Subscriber;
+import io.rejoindb.pubsub.SubscriptionCommands;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.routing.SessionCheck;
@@ -21,7 +25,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica keeps for one connection. Confined to the connection's event loop. */
-public final class ClientState implements CommandContext, PipelineOrder.Client {
+public final class ClientState
+    implements CommandContext, PipelineOrder.Client, SubscriptionCommands.Client {
+  private final Connection connection;
+  private final Subscriber subscriber;
   private final ClientSession session;
   private final FrontendContext context;
   private final SessionCheck sessionCheck = new SessionCheck();
@@ -42,6 +49,8 @@ public final class ClientState implements CommandContext, PipelineOrder.Client {
 
   public ClientState(Connection connection, FrontendContext context) {
     this.context = context;
+    this.connection = connection;
+    subscriber = new Subscriber(connection, context.messageHub());
     session = connection.getSession();
     sequence = new RequestSequence(session.getMemory().replies());
     pipelineOrder = new PipelineOrder(connection, sequence, this);
@@ -81,6 +90,7 @@ public final class ClientState implements CommandContext, PipelineOrder.Client {
   public void resetBackend() {
     sequence.setIndependentWrites(false);
     followsStandby = false;
+    subscriber.reset();
     readRedirects.setReadOnly(false);
     sessionCheck.resetCheck(null, null);
   }
@@ -138,6 +148,23 @@ public final class ClientState implements CommandContext, PipelineOrder.Client {
   public Reply redirectToSelf(int slot) {
     Topology topology = context.topology();
     return Redirections.createRedirection(topology, topology.getSelf().address()).apply(slot);
+  }
+
+  @Override
+  public int getGroupSize() {
+    return context.topology().getLayout().groupSize();
+  }
+
+  @Override
+  public Subscriber getSubscriber() {
+    return subscriber;
+  }
+
+  /** Returns a task that pushes a wake-up with {@code id} to this connection, on any thread. */
+  public Runnable createWaker(byte[] id) {
+    return () ->
+        connection.push(
+            PushMessage.ofRouterMessage(Reply.bulk(BlockingCall.WAKE_MESSAGE), Reply.bulk(id)));
   }
 
   public FrontendContext getContext() {

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
 import io.rejoindb.frontend.mirror.RequestMirror;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.topology.Topology;
 import java.time.Duration;
@@ -24,4 +25,5 @@ public record FrontendContext(
     TopologyReplies topologyReplies,
     Diagnostics diagnostics,
     RequestMirror mirror,
-    HandoverState handover) {}
+    HandoverState handover,
+    MessageHub messageHub) {}

@@ -13,6 +13,7 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.SlotCommand;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.resp.HashSlots;
 import java.util.List;
 import java.util.Set;
@@ -28,11 +29,14 @@ public final class RequestPlanner {
   private static final Set<String> FLUSH_MODES = Set.of("SYNC", "ASYNC");
 
   private final RandomGenerator random;
+  private final MessageHub messageHub;
   private @Nullable Namespace namespace;
   private @Nullable WatchedKeys watchedKeys;
 
   /** {@code namespace} is null for the keys of the whole cluster. */
-  public RequestPlanner(@Nullable Namespace namespace, RandomGenerator random) {
+  public RequestPlanner(
+      @Nullable Namespace namespace, RandomGenerator random, MessageHub messageHub) {
+    this.messageHub = messageHub;
     this.namespace = namespace;
     this.random = random;
   }
@@ -51,7 +55,8 @@ public final class RequestPlanner {
     }
     if (slot != CommandSpec.CROSS_SLOT) {
       SlotCommand.Kind kind = SlotCommand.Kind.selectBatchable(spec.isWrite());
-      return new SlotRequest(selectSlot(slot), kind, command.words(), command.replyMapper());
+      return new SlotRequest(
+          selectSlot(slot, command), kind, command.words(), command.replyMapper());
     }
     if (spec.getDistribution() == Distribution.SINGLE_SLOT) {
       throw createCrossSlotError();
@@ -98,12 +103,18 @@ public final class RequestPlanner {
     }
     return slot == CommandSpec.NO_SLOT && commands.isEmpty()
         ? null
-        : new ExecRequest(selectSlot(slot), commands, watched);
+        : new ExecRequest(
+            selectSlot(slot, commands.isEmpty() ? null : commands.getFirst()), commands, watched);
   }
 
-  /** Any group can run a script without keys. */
-  private int selectSlot(int keySlot) {
-    return keySlot == CommandSpec.NO_SLOT ? random.nextInt(HashSlots.SLOT_COUNT) : keySlot;
+  /** Any group can run a script without keys. A message stays in order in its channel's slot. */
+  private int selectSlot(int keySlot, @Nullable KeyedCommand firstCommand) {
+    if (keySlot != CommandSpec.NO_SLOT) {
+      return keySlot;
+    }
+    return firstCommand != null && firstCommand.spec().hasFlag(CommandFlag.PUBLISHES)
+        ? HashSlots.computeSlot(firstCommand.words()[1])
+        : random.nextInt(HashSlots.SLOT_COUNT);
   }
 
   public void unwatchKeys() {
@@ -153,9 +164,13 @@ public final class RequestPlanner {
   }
 
   private KeyedCommand rewriteCommand(CommandSpec spec, byte[][] words) {
-    return namespace == null
-        ? new KeyedCommand(spec, words, UnaryOperator.identity())
-        : namespace.rewriteCommand(spec, words);
+    KeyedCommand command =
+        namespace == null
+            ? new KeyedCommand(spec, words, UnaryOperator.identity())
+            : namespace.rewriteCommand(spec, words);
+    return spec.hasFlag(CommandFlag.PUBLISHES)
+        ? new KeyedCommand(spec, command.words(), messageHub.createPublishMapper(spec, words))
+        : command;
   }
 
   private ClientRequest planKeylessCommand(CommandSpec spec, Arguments arguments) {

@@ -9,9 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.NetUtil;
-import io.rejoindb.client.ClientBuilder;
 import io.rejoindb.client.EngineFactory;
-import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
@@ -30,6 +28,8 @@ import io.rejoindb.gateway.session.GatewayBackend;
 import io.rejoindb.gateway.session.GatewaySettings;
 import io.rejoindb.gateway.session.LoopEngines;
 import io.rejoindb.http.HttpChannelInitializer;
+import io.rejoindb.pubsub.MessageHub;
+import io.rejoindb.pubsub.ReplicaEngines;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.TransportSecurity;
 import java.io.IOException;
@@ -61,6 +61,7 @@ final class Gateway {
   private final TransportSecurity security;
   private final ConnectionContext context;
   private final ClientPort port;
+  private final MessageHub messageHub;
   private final Map<EventLoop, LoopEngines> enginesByLoop = new LinkedHashMap<>();
 
   private volatile PasswordHashes passwordHashes;
@@ -71,12 +72,20 @@ final class Gateway {
     this.options = options;
     settings =
         GatewaySettings.create(
-            options.namespace(), options.order(), options.timeout(), options.threadCount());
+            options.namespace(),
+            options.order(),
+            options.timeout(),
+            options.threadCount(),
+            config.getLayout().groupSize());
     addresses = AddressBook.open(config, options.addressFile());
     host = resolveHost(options.listenAddress());
     security = TransportSecurity.create(config);
     passwordHashes = config.getSecrets().readPasswordHashes();
-    EngineFactory factory = createEngineFactory();
+    EngineFactory factory =
+        ReplicaEngines.createFactory(config, addresses, security, options.timeout());
+    messageHub =
+        new MessageHub(
+            () -> ReplicaEngines.createNetwork(config, addresses, security), options.namespace());
     for (int index = 0; index < options.threadCount(); index++) {
       EventLoop loop = Channels.createEventLoop("gateway-" + index);
       enginesByLoop.put(
@@ -148,32 +157,14 @@ final class Gateway {
 
   private Backend createBackend(Connection connection) {
     LoopEngines engines = requireNonNull(enginesByLoop.get(connection.getLoop().getEventLoop()));
-    return new GatewayBackend(connection, engines, settings, () -> isStopping);
-  }
-
-  private EngineFactory createEngineFactory() {
-    ClientBuilder builder =
-        RejoinClient.builder()
-            .seeds(() -> listReplicas().stream().map(Address::toString).toList())
-            .clusterId(config.getClusterId().toString())
-            .timeout(options.timeout());
-    if (security.findOutboundContext().isPresent()) {
-      builder.tls(() -> security.findOutboundContext().orElseThrow());
-    }
-    return builder.buildEngineFactory();
-  }
-
-  private List<Address> listReplicas() {
-    return addresses.getAddresses().entrySet().stream()
-        .filter(entry -> !addresses.getLayout().isWitness(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .toList();
+    return new GatewayBackend(connection, engines, settings, messageHub, () -> isStopping);
   }
 
   /** The gateway has no password of its own, so its clients need one if a replica does. */
   private boolean isAuthenticationRequired() {
     return config.isAuthenticationRequired(
-        host.isLoopbackAddress() && listReplicas().stream().allMatch(Gateway::isLoopback));
+        host.isLoopbackAddress()
+            && ReplicaEngines.listReplicas(addresses).stream().allMatch(Gateway::isLoopback));
   }
 
   private static boolean isLoopback(Address address) {

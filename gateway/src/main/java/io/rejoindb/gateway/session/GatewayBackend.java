@@ -24,6 +24,9 @@ import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.Sequencer;
 import io.rejoindb.gateway.ordering.Upstream;
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.pubsub.MessageHub;
+import io.rejoindb.pubsub.Subscriber;
+import io.rejoindb.pubsub.SubscriptionCommands;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import io.rejoindb.transport.NettyTaskLoop;
@@ -34,7 +37,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the commands of one client connection of a gateway. */
-public final class GatewayBackend implements Backend, CommandContext {
+public final class GatewayBackend implements Backend, CommandContext, SubscriptionCommands.Client {
   /** The shortest socket timeout of common libraries. */
   private static final long ABANDONED_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -47,6 +50,8 @@ public final class GatewayBackend implements Backend, CommandContext {
   private final Sequencer sequencer;
   private final ConnectionDrainer drainer;
   private final BooleanSupplier isStopping;
+  private final MessageHub messageHub;
+  private final Subscriber subscriber;
   private RequestPlanner planner;
 
   private @Nullable Upstream upstream;
@@ -58,13 +63,16 @@ public final class GatewayBackend implements Backend, CommandContext {
       Connection connection,
       LoopEngines engines,
       GatewaySettings settings,
+      MessageHub messageHub,
       BooleanSupplier isStopping) {
     this.isStopping = isStopping;
     this.connection = connection;
     this.engines = engines;
     this.settings = settings;
+    this.messageHub = messageHub;
+    subscriber = new Subscriber(connection, messageHub);
     session = connection.getSession();
-    planner = new RequestPlanner(settings.namespace(), engines.getRandom());
+    planner = new RequestPlanner(settings.namespace(), engines.getRandom(), messageHub);
     localInterpreter = new LocalInterpreter<>(GatewayCommands.TABLE, this);
     transaction = new Transaction<>(session.getMemory().requests(), new TransactionExecutor());
     TaskLoop loop = new NettyTaskLoop(connection.getLoop().getEventLoop());
@@ -86,6 +94,10 @@ public final class GatewayBackend implements Backend, CommandContext {
 
   @Override
   public Exchange interpretCommand(byte[][] arguments) {
+    Exchange subscribedExchange = subscriber.tryInterpretCommand(arguments);
+    if (subscribedExchange != null) {
+      return subscribedExchange;
+    }
     CommandSpec spec = CommandSpecs.find(arguments[0]);
     if (spec == null || !spec.isSupported()) {
       Exchange local = localInterpreter.tryInterpretCommand(arguments);
@@ -208,8 +220,9 @@ public final class GatewayBackend implements Backend, CommandContext {
 
   @Override
   public void resetBackend() {
-    planner = new RequestPlanner(settings.namespace(), engines.getRandom());
+    planner = new RequestPlanner(settings.namespace(), engines.getRandom(), messageHub);
     sequencer.setIndependentWrites(false);
+    subscriber.reset();
   }
 
   @Override
@@ -217,6 +230,21 @@ public final class GatewayBackend implements Backend, CommandContext {
     if (capabilities.contains("independent-writes")) {
       sequencer.setIndependentWrites(true);
     }
+  }
+
+  @Override
+  public void onClosed() {
+    subscriber.reset();
+  }
+
+  @Override
+  public int getGroupSize() {
+    return settings.groupSize();
+  }
+
+  @Override
+  public Subscriber getSubscriber() {
+    return subscriber;
   }
 
   GatewaySettings getSettings() {

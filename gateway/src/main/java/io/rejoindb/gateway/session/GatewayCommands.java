@@ -8,11 +8,12 @@ import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.connection.command.LocalCommandTable;
 import io.rejoindb.connection.command.ServerReplies;
+import io.rejoindb.pubsub.SubscriptionCommands;
 import io.rejoindb.resp.Reply;
 import java.time.Instant;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The commands that a gateway answers itself, beside those of every connection. */
 final class GatewayCommands {
@@ -22,26 +23,36 @@ final class GatewayCommands {
 
   static final LocalCommandTable<GatewayBackend> TABLE =
       new LocalCommandTable<>(
-          List.of(
-              LocalCommand.create("info", -1, GatewayCommands::executeInfo),
-              LocalCommand.create("time", 1, (_, _) -> ServerReplies.formatTime(Instant.now())),
-              LocalCommand.create("config|get", -3, GatewayCommands::executeConfigGet),
-              LocalCommand.create(
-                  "config|set", -4, (_, arguments) -> ServerReplies.setParameters(arguments)),
-              // A queued local command runs after the transaction's data commands.
-              LocalCommand.create(
-                  "select", 2, LocalCommand.Kind.NO_TRANSACTION, GatewayCommands::executeSelect),
-              LocalCommand.create("cluster", -2, (_, _) -> NO_CLUSTER),
-              LocalCommand.create("asking", 1, (_, _) -> NO_CLUSTER),
-              LocalCommand.createNoOp("readonly", 1),
-              LocalCommand.createNoOp("readwrite", 1),
-              LocalCommand.create(
-                  "role",
-                  1,
-                  (_, _) -> Reply.array(Reply.bulk("master"), Reply.integer(0), Reply.array())),
-              // No function can be loaded, so none is left afterwards.
+          Stream.concat(
+                  SubscriptionCommands.<GatewayBackend>createCommands().stream(),
+                  Stream.<LocalCommand<GatewayBackend>>of(
+                      LocalCommand.create("info", -1, GatewayCommands::executeInfo),
+                      LocalCommand.create(
+                          "time", 1, (_, _) -> ServerReplies.formatTime(Instant.now())),
+                      LocalCommand.create("config|get", -3, GatewayCommands::executeConfigGet),
+                      LocalCommand.create(
+                          "config|set",
+                          -4,
+                          (_, arguments) -> ServerReplies.setParameters(arguments)),
+                      // A queued local command runs after the transaction's data commands.
+                      LocalCommand.create(
+                          "select",
+                          2,
+                          LocalCommand.Kind.NO_TRANSACTION,
+                          GatewayCommands::executeSelect),
+                      LocalCommand.create("cluster", -2, (_, _) -> NO_CLUSTER),
+                      LocalCommand.create("asking", 1, (_, _) -> NO_CLUSTER),
+                      LocalCommand.createNoOp("readonly", 1),
+                      LocalCommand.createNoOp("readwrite", 1),
+                      LocalCommand.create(
+                          "role",
+                          1,
+                          (_, _) ->
+                              Reply.array(Reply.bulk("master"), Reply.integer(0), Reply.array())),
+                      // No function can be loaded, so none is left afterwards.
 
-              LocalCommand.createNoOp("function|flush", -2)));
+                      LocalCommand.createNoOp("function|flush", -2)))
+              .toList());
 
   private GatewayCommands() {}
 

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param namespace null for the keys of the whole cluster
  */
-public record GatewaySettings(@Nullable Namespace namespace, Sequencer.Options sequencing) {
+public record GatewaySettings(
+    @Nullable Namespace namespace, Sequencer.Options sequencing, int groupSize) {
   private static final long MAX_HELD_REPLY_BYTES = 8 << 20;
 
   /** Derives the limit on a reply from the heap: each loop may be decoding one. */
   public static GatewaySettings create(
-      @Nullable Namespace namespace, CommandOrder order, Duration timeout, int loopCount) {
+      @Nullable Namespace namespace,
+      CommandOrder order,
+      Duration timeout,
+      int loopCount,
+      int groupSize) {
     long maxReplyBytes = Runtime.getRuntime().maxMemory() / 8 / loopCount;
     return new GatewaySettings(
         namespace,
@@ -24,6 +29,7 @@ public record GatewaySettings(@Nullable Namespace namespace, Sequencer.Options s
             order,
             MAX_HELD_REPLY_BYTES,
             Math.max(maxReplyBytes, 4 * MAX_HELD_REPLY_BYTES),
-            timeout.toNanos()));
+            timeout.toNanos()),
+        groupSize);
   }
 }

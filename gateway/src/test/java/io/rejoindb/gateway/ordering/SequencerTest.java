@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.gateway.command.RequestPlanner;
+import io.rejoindb.lua.runtime.Call;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
@@ -34,7 +36,8 @@ class SequencerTest {
   private static final Reply TIMED_OUT = Failures.createUnknownOutcome("timed out");
 
   private final MemoryBudget budget = new MemoryBudget(1 << 20);
-  private final RequestPlanner planner = new RequestPlanner(null, new Random(0));
+  private final RequestPlanner planner =
+      new RequestPlanner(null, new Random(0), MessageHub.createUnused());
   private final Environment environment = new Environment();
   private final List<Reply> replies = new ArrayList<>();
   private Sequencer sequencer = createSequencer(CommandOrder.SLOT);

@@ -1,6 +1,7 @@
 package io.rejoindb.records.command;
 
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.records.channel.PublishCommands;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.script.EvalCommands;
@@ -25,6 +26,7 @@ public final class CommandTable {
     ValueTypes.getAll().forEach(type -> type.addHandlers(handlers));
     KeyCommands.addHandlers(handlers);
     ExpiryCommands.addHandlers(handlers);
+    PublishCommands.addHandlers(handlers);
     ScanCommands.addHandlers(handlers);
     RecordCommands.addHandlers(handlers);
     new TransactionCommands(handlers).addHandlers();

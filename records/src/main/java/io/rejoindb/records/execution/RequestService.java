@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.channel.MessageLog;
 import io.rejoindb.records.execution.session.ApplySignal;
 import io.rejoindb.records.execution.session.CommittedState;
 import io.rejoindb.records.execution.session.ServingOptions;
@@ -42,6 +43,7 @@ public final class RequestService {
   private final ServingPort port;
   private final TaskLoop writerLoop;
   private final Workers workers;
+  private final MessageLog messageLog;
   private final Consumer<Throwable> failureHandler;
   private final WaitQueues waitQueues = new WaitQueues();
   private volatile @Nullable ActiveSession activeSession;
@@ -65,6 +67,7 @@ public final class RequestService {
     this.port = port;
     this.writerLoop = writerLoop;
     this.workers = workers;
+    messageLog = new MessageLog(writerLoop::getNanos);
     this.failureHandler = failureHandler;
   }
 
@@ -117,6 +120,7 @@ public final class RequestService {
       activeSession = null;
       waitQueues.releaseAllWaiters();
       ended.executor.stop();
+      messageLog.wakeReaders();
       ended.context.applySignal().close();
       ended.context.store().releaseCache();
     }
@@ -209,6 +213,10 @@ public final class RequestService {
 
   public WaitQueues getWaitQueues() {
     return waitQueues;
+  }
+
+  public MessageLog getMessageLog() {
+    return messageLog;
   }
 
   public ServingPort getPort() {

@@ -235,6 +235,7 @@ public final class ChangeDecoder {
         case RENAMED ->
             transaction.originalKeys.putIfAbsent(
                 new ValueId(HashSlots.computeSlot(annotation.key()), number), annotation.key());
+        case MESSAGE -> {}
         default -> recordAnnotation = annotation;
       }
     }

@@ -10,6 +10,7 @@ import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowKey;
+import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.state.OwnershipRows;
 import java.util.ArrayDeque;
@@ -254,6 +255,11 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   public void putRow(RowKey key, byte[] value) {
     overlay.putRow(key, value);
+    checkRoomFor(0);
+  }
+
+  public void addAnnotation(EntryAnnotation annotation) {
+    overlay.addAnnotation(annotation);
     checkRoomFor(0);
   }
 

@@ -103,14 +103,15 @@ final class CommandCaller {
     require(spec.isAllowedInScript(), FORBIDDEN_MESSAGE);
     require(isPermitted(spec), "ERR Write commands are not allowed from read-only scripts.");
     require(
-        slot != CommandSpec.NO_SLOT,
+        slot != CommandSpec.NO_SLOT || spec.listKeys(scriptWords).isEmpty(),
         "ERR a script without keys cannot access a key; pass at least one key of its slot in KEYS");
     KeyedCommand command =
         namespace == null
             ? new KeyedCommand(spec, scriptWords, UnaryOperator.identity())
             : namespace.rewriteCommand(spec, scriptWords);
+    int commandSlot = command.computeSlot();
     require(
-        command.computeSlot() == slot,
+        commandSlot == slot || commandSlot == CommandSpec.NO_SLOT,
         "ERR Script attempted to access keys that do not hash to the same slot");
     error = namespace == null ? null : spec.validate(command.words());
     return error != null

@@ -28,6 +28,8 @@ import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.frontend.Frontend;
 import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.pubsub.MessageHub;
+import io.rejoindb.pubsub.ReplicaEngines;
 import io.rejoindb.records.RecordOptions;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.execution.session.ServingPort;
@@ -134,7 +136,12 @@ final class DataMember implements Member {
             records.getRequestService(),
             node.getEventLoop(),
             node.getSecurity()::secureInbound,
-            event -> node.getEventLog().logEvent(topology.getOwnGroup(), event));
+            event -> node.getEventLog().logEvent(topology.getOwnGroup(), event),
+            new MessageHub(
+                () ->
+                    ReplicaEngines.createNetwork(
+                        node.getConfig(), node.getAddressBook(), node.getSecurity()),
+                null));
     node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
     node.getConnector().accept(Purpose.IMAGE_UPLOAD, imageUploads::acceptChannel);
     moveHost =

@@ -57,7 +57,7 @@ public final class BlockingLoad {
           new SimulatedGateway(
               environment,
               network,
-              new GatewaySettings(null, sequencing),
+              new GatewaySettings(null, sequencing, 3),
               GatewayLoad.LONG_TIMEOUT));
     }
     meanInterval = random.drawLogUniform(5 * MILLISECOND, 200 * MILLISECOND);

@@ -3,6 +3,7 @@ package io.rejoindb.simulation.gateway;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A client's end of a connection to the gateway. Some read slowly, through a small buffer. */
 final class GatewayClient implements SimulatedChannel.RemoteEnd {
@@ -30,6 +32,7 @@ final class GatewayClient implements SimulatedChannel.RemoteEnd {
   private final ReplyDecoder decoder = new ReplyDecoder();
   private final Queue<Consumer<Reply>> replyConsumers = new ArrayDeque<>();
   private ByteBuf unsentBytes = Unpooled.buffer();
+  private @Nullable Consumer<Reply> pushConsumer;
   private long lastArrivalTime;
   private boolean isReadScheduled;
   private boolean isClosed;
@@ -47,6 +50,11 @@ final class GatewayClient implements SimulatedChannel.RemoteEnd {
 
   int getId() {
     return id;
+  }
+
+  /** {@code consumer} gets what arrives while no reply is due. */
+  void setPushConsumer(Consumer<Reply> consumer) {
+    pushConsumer = consumer;
   }
 
   boolean isClosed() {
@@ -111,7 +119,8 @@ final class GatewayClient implements SimulatedChannel.RemoteEnd {
     isReadScheduled = false;
     ByteBuf bytes = channel.takeSentBytes();
     for (Reply reply; !isClosed && (reply = decoder.decode(bytes)) != null; ) {
-      replyConsumers.remove().accept(reply);
+      (replyConsumers.isEmpty() ? requireNonNull(pushConsumer) : replyConsumers.remove())
+          .accept(reply);
     }
   }
 }

@@ -56,7 +56,7 @@ public final class GatewayLoad {
             64 << 20,
             timeout.toNanos());
     environment.trace().recordDecision("plan", () -> sequencing + " with the timeout " + timeout);
-    GatewaySettings settings = new GatewaySettings(null, sequencing);
+    GatewaySettings settings = new GatewaySettings(null, sequencing, 3);
     gateway = new SimulatedGateway(environment, network, settings, timeout);
     controlGateway = new SimulatedGateway(environment, network, settings, LONG_TIMEOUT);
     operations = new GatewayOperations(environment, !timeout.equals(LONG_TIMEOUT));

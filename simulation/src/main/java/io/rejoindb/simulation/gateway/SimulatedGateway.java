@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.rejoindb.client.EngineFactory;
 import io.rejoindb.client.EngineHost;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.connection.ClientPort;
@@ -18,6 +19,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.gateway.session.GatewayBackend;
 import io.rejoindb.gateway.session.GatewaySettings;
 import io.rejoindb.gateway.session.LoopEngines;
+import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.kernel.Violation;
@@ -58,15 +60,14 @@ final class SimulatedGateway implements LoopHost, EngineHost {
     random = environment.random().fork();
     engineRandom = new Random(random.nextLong());
     eventLoop = new SimulatedEventLoop(this, random);
-    LoopEngines engines =
-        new LoopEngines(
-            RejoinClient.builder()
-                .seeds(GroupLinks.OTHER_GROUP_ADDRESS.toString())
-                .clusterId(ServingHost.CLUSTER_ID.toString())
-                .timeout(timeout)
-                .buildEngineFactory(),
-            this,
-            settings);
+    EngineFactory factory =
+        RejoinClient.builder()
+            .seeds(GroupLinks.OTHER_GROUP_ADDRESS.toString())
+            .clusterId(ServingHost.CLUSTER_ID.toString())
+            .timeout(timeout)
+            .buildEngineFactory();
+    LoopEngines engines = new LoopEngines(factory, this, settings);
+    MessageHub messageHub = new MessageHub(() -> new MessageHub.Network(factory, this), null);
     Duration clientTimeout = Duration.ofSeconds(10);
     context =
         new ConnectionContext(
@@ -80,7 +81,8 @@ final class SimulatedGateway implements LoopHost, EngineHost {
         new ClientPort(
             context,
             _ -> {},
-            connection -> new GatewayBackend(connection, engines, settings, () -> false));
+            connection ->
+                new GatewayBackend(connection, engines, settings, messageHub, () -> false));
   }
 
   SimulatedChannel acceptConnection(SimulatedChannel.RemoteEnd client, int socketBufferBytes) {

@@ -16,6 +16,7 @@ import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
 import io.rejoindb.platform.disk.DiskFullException;
+import io.rejoindb.records.channel.MessageLog;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import io.rejoindb.store.memory.MemoryRowStore;
@@ -106,6 +107,11 @@ public final class SimulatedStorage implements ReplicaStorage {
   /** Returns false for a volume whose store was deleted before the process opened it. */
   public boolean hasOpenedStore() {
     return access instanceof VolumeAccess.Data data && data.stores().hasOpenedStore();
+  }
+
+  /** Makes the core's own store pass the entries from now on to {@code log}. */
+  public void setMessageLog(MessageLog log) {
+    ((VolumeAccess.Data) access).stores().getCurrent().setMessageLog(log);
   }
 
   /** Returns the rows of the core's own store. */

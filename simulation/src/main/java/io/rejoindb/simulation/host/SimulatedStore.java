@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.DiskFile;
+import io.rejoindb.records.channel.MessageLog;
 import io.rejoindb.storage.state.AppliedState;
 import io.rejoindb.storage.state.StateStore;
 import io.rejoindb.store.RowKey;
@@ -94,6 +95,7 @@ final class SimulatedStore implements StateStore {
   private AppliedState applied;
   private LogIndex flushedIndex;
   private boolean flushesSuspended;
+  private @Nullable MessageLog messageLog;
 
   private SimulatedStore(Disk disk, String directory, Contents contents) throws IOException {
     this.disk = disk;
@@ -107,6 +109,12 @@ final class SimulatedStore implements StateStore {
   /** Ignores every later flush request, as a busy store may. */
   void suspendFlushes() {
     flushesSuspended = true;
+  }
+
+  /** Passes the entries from now on to {@code log}. */
+  void setMessageLog(MessageLog log) {
+    messageLog = log;
+    log.startAt(applied.position().index().value());
   }
 
   MemoryRowStore getRows() {
@@ -123,6 +131,9 @@ final class SimulatedStore implements StateStore {
     applied = applied.advance(entries);
     for (LogEntry entry : entries) {
       rows.applyEntry(entry);
+    }
+    if (messageLog != null && !entries.isEmpty()) {
+      messageLog.addEntries(entries);
     }
   }
 

@@ -13,6 +13,7 @@ import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultMix;
 import io.rejoindb.simulation.gateway.BlockingLoad;
 import io.rejoindb.simulation.gateway.GatewayLoad;
+import io.rejoindb.simulation.gateway.MessageLoad;
 import io.rejoindb.simulation.gateway.ReplicaNetwork;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
@@ -70,6 +71,14 @@ final class GatewayRun {
     runFaults(load::start, load::stopProducers);
     load.checkDeliveries();
     load.checkWaitOrder();
+    return Verdict.CONVERGED;
+  }
+
+  Verdict executeChannels() {
+    startGroups();
+    MessageLoad load = new MessageLoad(environment, network);
+    runFaults(load::start, load::stop);
+    load.checkDeliveries();
     return Verdict.CONVERGED;
   }
 

@@ -24,6 +24,9 @@ public enum RunProfile {
   /** Heavy load with Lua scripts. Every third seed has moves and backups. */
   SCRIPTS,
 
+  /** Like {@link #GATEWAY}, with publishers and subscribers. */
+  CHANNELS,
+
   /** Groups between which slots move, behind a gateway. No seed selects it by itself. */
   GATEWAY,
   /** The same, with clients that block on lists, sorted sets and streams. */

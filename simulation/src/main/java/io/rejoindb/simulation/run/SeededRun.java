@@ -71,6 +71,10 @@ public final class SeededRun {
       return RunResult.capture(
           seed, environment, new GatewayRun(environment, scope)::executeBlocking);
     }
+    if (profile == RunProfile.CHANNELS) {
+      return RunResult.capture(
+          seed, environment, new GatewayRun(environment, scope)::executeChannels);
+    }
     if (profile == RunProfile.GATEWAY) {
       return RunResult.capture(seed, environment, new GatewayRun(environment, scope)::execute);
     }

@@ -312,6 +312,7 @@ public final class ServingHost implements LocalReplica {
     if (core.getIdentity().volumeUse() != VolumeUse.OWN || !core.getStorage().hasOpenedStore()) {
       return;
     }
+    core.getStorage().setMessageLog(requests.getMessageLog());
     List<SlotClaim> previousClaims = topology.getOwnClaims();
     ownership =
         OwnershipRows.readOwnership(

@@ -30,6 +30,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: Lua scripts under all faults. */
   static final String SCRIPTS = "scripts";
 
+  /** In place of a scenario's name: pub/sub through gateways. */
+  static final String CHANNELS = "channels";
+
   /** In place of a scenario's name: a gateway in front of such groups. */
   static final String GATEWAY = "gateway";
 
@@ -53,6 +56,8 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
           case COLLECTIONS ->
               SeededRun.run(seed, RunProfile.COLLECTIONS, output, Checkers.Scope.OUTCOMES);
           case SCRIPTS -> SeededRun.run(seed, RunProfile.SCRIPTS, output, Checkers.Scope.OUTCOMES);
+          case CHANNELS ->
+              SeededRun.run(seed, RunProfile.CHANNELS, output, Checkers.Scope.OUTCOMES);
           case GATEWAY -> SeededRun.run(seed, RunProfile.GATEWAY, output, Checkers.Scope.OUTCOMES);
           case BLOCKING ->
               SeededRun.run(seed, RunProfile.BLOCKING, output, Checkers.Scope.OUTCOMES);

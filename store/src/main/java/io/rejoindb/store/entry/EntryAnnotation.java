@@ -27,7 +27,9 @@ public record EntryAnnotation(Kind kind, long number, byte[] key) {
     /** The large hash or chunked value with the id {@code number} leaves {@code key}. */
     RENAMED,
     /** The next record enters or leaves the group with its slot, which is no logical change. */
-    TRANSFERRED;
+    TRANSFERRED,
+    /** A published message, from format 6 on. Messages precede all other content of an entry. */
+    MESSAGE;
 
     @SuppressWarnings("EnumOrdinal")
     byte getCode() {
@@ -37,6 +39,11 @@ public record EntryAnnotation(Kind kind, long number, byte[] key) {
 
   public EntryAnnotation(Kind kind, long number) {
     this(kind, number, NO_KEY);
+  }
+
+  /** Returns whether {@code change} is a {@link Kind#MESSAGE}. */
+  public static boolean isMessage(RowChange change) {
+    return change.isLogData() && change.key().bytes()[0] == Kind.MESSAGE.getCode();
   }
 
   public RowChange toChange() {

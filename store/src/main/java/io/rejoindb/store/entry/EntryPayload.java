@@ -9,6 +9,7 @@ import io.rejoindb.store.RowRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,32 @@ public final class EntryPayload {
               .formatted(payload[0], GroupFormat.SLOT_TAGS));
     }
     visitChanges(new ChangeReader(payload, CHANGES_OFFSET), visitor);
+  }
+
+  /** Returns whether the entry has a {@link EntryAnnotation.Kind#MESSAGE}, in constant time. */
+  public static boolean hasMessages(byte[] payload) {
+    if (payload.length <= CHANGES_OFFSET || payload[CHANGES_OFFSET] != TAG_LOG_DATA) {
+      return false;
+    }
+    // The kind follows the length, a varint whose last byte is not negative.
+    int index = CHANGES_OFFSET + 1;
+    while (payload[index] < 0) {
+      index++;
+    }
+    return payload[index + 1] == EntryAnnotation.Kind.MESSAGE.getCode();
+  }
+
+  public static List<EntryAnnotation> readMessages(byte[] payload) {
+    List<EntryAnnotation> messages = new ArrayList<>();
+    ChangeReader changes = new ChangeReader(payload, CHANGES_OFFSET);
+    while (changes.advanceWithLogData() && EntryAnnotation.isMessage(changes.getHeader())) {
+      messages.add(EntryAnnotation.decode(changes.getHeader().key().bytes()));
+    }
+    return messages;
+  }
+
+  public static boolean isGroupUpdate(byte[] payload) {
+    return payload.length >= CHANGES_OFFSET && payload[1] == KIND_GROUP_UPDATE;
   }
 
   /** Returns the value that {@code entry} puts in the row {@code key}, or null if it puts none. */

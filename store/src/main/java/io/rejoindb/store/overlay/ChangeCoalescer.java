@@ -5,6 +5,7 @@ import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.entry.RowChange;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,12 @@ final class ChangeCoalescer {
     List<RowChange> selected = new ArrayList<>(rows.size());
     Map<Byte, Long> deletingTransactionsByFamily = new HashMap<>();
     int recordChangeCount = 0;
+    boolean hasMessages = false;
     for (int index = rows.size() - 1; index >= 0; index--) {
       PendingRow row = rows.get(index);
       RowChange change = row.change;
       byte family = change.key().bytes()[0];
+      hasMessages |= EntryAnnotation.isMessage(change);
       boolean isRecord = family == RowFamily.RECORD.getPrefix();
       Long deletingTransaction = deletingTransactionsByFamily.get(family);
       boolean isIntermediate =
@@ -50,6 +53,10 @@ final class ChangeCoalescer {
       }
     }
     Collections.reverse(selected);
+    if (hasMessages) {
+      // The sort is stable.
+      selected.sort(Comparator.comparing(change -> !EntryAnnotation.isMessage(change)));
+    }
     return selected;
   }
 }

@@ -183,6 +183,7 @@ public final class RocksStateStore implements StateStore, RowStore {
       requestFlush();
     }
     validateRows(isGroupUpdated);
+    listener.onEntriesWritten(entries);
     appliedRow = nextRow;
     listener.onApplied();
     tuner.recordWrite(encoded.length);

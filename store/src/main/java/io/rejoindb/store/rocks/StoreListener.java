@@ -1,6 +1,9 @@
 package io.rejoindb.store.rocks;
 
+import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.state.GroupState;
+import java.util.List;
 
 /** Observes the stores that a {@link RocksStoreFactory} opens. */
 public interface StoreListener {
@@ -13,6 +16,9 @@ public interface StoreListener {
   default void validateRows(RowReader rows, boolean isGroupStateNew) {}
 
   void onOpened(RocksStateStore store);
+
+  /** The store has applied {@code entries}, and is about to advance its applied index. */
+  default void onEntriesWritten(List<LogEntry> entries) {}
 
   /** The applied index has advanced. Called on the apply thread. */
   void onApplied();
