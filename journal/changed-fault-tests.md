@@ -378,7 +378,7 @@ These answer the weaknesses that the second readings found.
 | Check | Now |
 | --- | --- |
 | `SeededRun.requireRebuild` | The limit is 30 requests again, and only a volume that the last refusal names is emptied. The ballot and the final checks follow a rebuild, also in `MoveRun`. |
-| `Operator.declareAwaitedVolumesLost` | It declares only members that are already damaged, and only if they and the silent members outnumber the intact witness voters. Any other wait fails the seed. |
+| `Operator.declareAwaitedVolumesLost` | It declares only members that are already damaged, and only if they and the silent members outnumber the matching witness voters. Any other wait fails the seed. |
 | `Operator.lacksMajority` | A member on an ancestor is excused only if it has never committed in the forced history. |
 | `Operator.isBehindAbandonedEpoch` | For an unknown history it requires that refusal, other known histories, and no committed write of a client. Counting every acknowledged entry failed seed 2435, in which an unconfirmed leader had committed only its own entries. |
 | The mutants of ballots | `BallotMutationTest` runs the three dropped ones against `RandomBallotsTest`, and one that ignores the rows of unconfirmed owners. |
@@ -403,15 +403,19 @@ These await a second reader. [client-profiles](client-profiles.md#second-decisio
 | `PipelineOrderTest`: redis-py and ioredis | The two expected failures pass, with a malformed reply and no stored key as the result. The tests in which a write succeeded after a pause or after three stopped calls asserted the hole, and now expect the abort. |
 | `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn`: ioredis | Weaker on availability: a caller may see one abort for each slot move. The counters must stay exact, so an aborted write must be unapplied. |
 
-## Three of 76,000 new seeds
+## Failures among new seeds
 
-Seeds 24,000 to 99,999 of fe99ff15 failed three times. Each was a gap in the simulator against a statement of the manual, and each seed passes after its change.
+Seeds 24,000 to 99,999 of fe99ff15 failed three times, and the first 100,000 from 1,000,000 of f3bae877 five times. Each was a gap in the simulator
+against the server or a statement of the manual, and each seed passes after its change.
 
 | Seed | What happened | Change |
 | --- | --- | --- |
 | 77048 | A leader's monotonic clock jumped by less than the election timeout, so a write was logged later than it was acknowledged, and a restore to a time 22 ms after it omitted it. That is a [stated limit](../docs/clocks.md#limits). | `RestoresAreExact` allows that leader's undetectable error, as the two checks of expiry do. |
 | 94113 | A recovery awaited a declaration at the process of an abandoned replacement, which only the best log named. | The operator sends it to every process with a seat in that log, as `declare-lost` does. |
-| 97719 | A slot returned between two queued commands of one transaction, and the connection [closed](../docs/commands.md#pipelines). The check saw a transaction as one operation. | It excuses a close after a transaction with several redirections to another group, if this group owns the slot. |
+| 97719, 1006606, 1026143 | An unconfirmed group held a read, redirected a later write of its slot, and then got that slot in the ballot. The read was stopped, and the connection [closed](../docs/commands.md#pipelines). The first guess, a slot that returns within a transaction, explained only one seed. | The check excuses a close after such a pair of redirections, if this group owns the slot. |
+| 1003792 | As 77048, at the source of a move to a group that the backup lacked | The check of the copy's epoch allows the largest such error of any group. |
+| 1043958 | A witness's original volume was outdated after its clone had joined, but did not count as damaged. | The operator asks whether the witness's volume matches its seat. |
+| 1070511 | `force-recover` dropped a corrupt segment, and the core never learned the log's new base. | The simulated storage runs maintenance after a verification, as the server does. |
 
 ## Copies of batches
 

@@ -82,6 +82,10 @@ final class GroupRecord implements Observer {
         .toList();
   }
 
+  long getMaxClockErrorMillis() {
+    return acknowledgements.stream().mapToLong(Acknowledgement::clockErrorMillis).max().orElse(0);
+  }
+
   /** Returns whether a leader of {@code historyId} began to serve between the two times. */
   boolean hasStartedServing(HistoryId historyId, long firstMillis, long lastMillis) {
     return servingStarts.stream()

@@ -114,8 +114,16 @@ final class RestoresAreExact {
       }
     }
     require(ownedSlots.equals(SlotSet.ALL), point, "has only slots " + ownedSlots);
+    // A slot belongs to its source until that group's clock has reached the release.
+    long clockErrorMillis =
+        site.records.values().stream()
+            .mapToLong(GroupRecord::getMaxClockErrorMillis)
+            .max()
+            .orElse(0);
     for (GroupRecord record : site.records.values()) {
-      record.listAcknowledgements(point.getCompleteTime().toEpochMilli()).stream()
+      record
+          .listAcknowledgements(point.getCompleteTime().toEpochMilli() - clockErrorMillis)
+          .stream()
           .map(Acknowledgement::ownership)
           .distinct()
           .forEach(served -> owners.forEach(owner -> checkEpochs(point, served, owner)));

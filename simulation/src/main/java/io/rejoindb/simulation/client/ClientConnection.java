@@ -17,7 +17,6 @@ import io.rejoindb.simulation.history.Operation.Content;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
-import io.rejoindb.simulation.serving.GroupLinks;
 import io.rejoindb.simulation.serving.ServingHost;
 import io.rejoindb.simulation.serving.SimulatedChannel;
 import java.util.ArrayList;
@@ -58,9 +57,6 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
 
   private boolean isReadScheduled;
   private boolean isClosed;
-
-  /** The last transaction's first redirection stopped its later commands, which ends in a close. */
-  private boolean hasSlotReturnedInTransaction;
 
   ClientConnection(
       String name,
@@ -163,7 +159,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
                 readReplies();
                 if (!history.isRefusedFor(MAX_REFUSAL_MILLIS)
                     && !history.hasBlockedOperation(host.hasBeenPaused())
-                    && !hasSlotReturnedInTransaction) {
+                    && !checker.hasSlotReturnedToHeldRequest(history)) {
                   host.checkClosedConnection();
                 }
                 close();
@@ -247,11 +243,8 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
                     + " gets "
                     + Operation.abbreviateValues(
                         content.isTransaction() ? queuingReplies + " " + reply : reply));
-    Operation operation = checker.addReply(history, reply);
-    hasSlotReturnedInTransaction =
-        queuingReplies.stream().filter(GroupLinks::isRedirectionToOtherGroup).count() > 1
-            && checker.ownsSlotOf(operation);
     queuingReplies.clear();
+    Operation operation = checker.addReply(history, reply);
     environment.counters().increment(ReplyKind.classifyReply(operation, reply));
     if (operation.hasResult()) {
       onResult.accept(operation);

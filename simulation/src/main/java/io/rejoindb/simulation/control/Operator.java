@@ -135,12 +135,17 @@ public final class Operator {
             .filter(member -> obstacle.members().contains(member.name()))
             .allMatch(faultBound::isDamaged)
         && obstacle.members().size() + silentCount
-            > members.stream().filter(member -> isIntactWitnessVoter(member, membership)).count();
+            > members.stream().filter(member -> isMatchingWitnessVoter(member, membership)).count();
   }
 
-  private boolean isIntactWitnessVoter(Member member, Membership membership) {
+  private boolean isMatchingWitnessVoter(Member member, Membership membership) {
     Seat seat = membership.findSeat(member.name());
-    return member.isWitness() && seat != null && seat.isVoter() && !faultBound.isDamaged(member);
+    CoreHost core = scheduler.findResponsiveCore(member);
+    return member.isWitness()
+        && seat != null
+        && seat.isVoter()
+        && core != null
+        && seat.isMatchedBy(core.getStatus().report().generations());
   }
 
   /**

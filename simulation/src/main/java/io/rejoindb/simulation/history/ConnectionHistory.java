@@ -6,6 +6,7 @@ import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of one connection, in the order of sending. */
@@ -75,6 +76,24 @@ public final class ConnectionHistory {
             .filter(each -> each.content.isWrite() && each.reply != null && !each.hasResult())
             .anyMatch(
                 refused -> candidates.stream().anyMatch(later -> isBlockedBy(later, refused)));
+  }
+
+  /**
+   * Returns those of the last writes that another group got, like an earlier request for their slot
+   * that was still pending when they were sent.
+   */
+  Stream<Operation> streamWritesRedirectedBehindRequest() {
+    return hasIndependentWrites || repliedCount == 0
+        ? Stream.empty()
+        : operations
+            .subList(operations.get(repliedCount - 1).pipeline.firstPendingIndex, repliedCount)
+            .stream()
+            .filter(write -> write.content.isWrite() && write.mayBeRedirectedToGroup())
+            .filter(write ->
+                listPredecessors(write).stream()
+                    .anyMatch(earlier ->
+                        earlier.isRedirectedToGroup()
+                            && earlier.keyPartition.equals(write.keyPartition)));
   }
 
   /**

@@ -104,10 +104,16 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
     busyConnections.remove(connection);
   }
 
-  /** Returns whether this group has committed the ownership of the keys of {@code operation}. */
-  public boolean ownsSlotOf(Operation operation) {
-    int slot = ModelState.computeSlot(operation.keyPartition);
-    return paths.values().stream().anyMatch(path -> path.getLastStep().ownership.ownsSlot(slot));
+  /**
+   * Returns whether this group has acquired a slot between the redirection of a write and the
+   * release of an earlier request for it. That request is then blocked, and the connection closes.
+   */
+  public boolean hasSlotReturnedToHeldRequest(ConnectionHistory connection) {
+    return connection
+        .streamWritesRedirectedBehindRequest()
+        .map(write -> ModelState.computeSlot(write.keyPartition))
+        .anyMatch(slot ->
+            paths.values().stream().anyMatch(path -> path.getLastStep().ownership.ownsSlot(slot)));
   }
 
   public ModelState getCommittedState(HistoryId historyId) {

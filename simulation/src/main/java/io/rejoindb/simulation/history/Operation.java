@@ -125,7 +125,8 @@ public final class Operation {
   }
 
   boolean isRedirectedToGroup() {
-    return GroupLinks.isRedirectionToOtherGroup(reply);
+    return reply instanceof Reply.SimpleError error
+        && error.message().contains(GroupLinks.OTHER_GROUP_ADDRESS.host());
   }
 
   /** Returns the first word of the reply, or an empty string unless that is an error. */

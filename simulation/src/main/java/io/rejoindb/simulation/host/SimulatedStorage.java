@@ -226,6 +226,7 @@ public final class SimulatedStorage implements ReplicaStorage {
     verifying = true;
     background.submit(() -> {
       boolean isComplete = tryVerifyFiles(requiresStore);
+      background.submit(this::runMaintenance);
       core.deliver(_ -> {
         verifying = false;
         onFinished.accept(isComplete);

@@ -20,7 +20,6 @@ import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MovePort;
 import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
-import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.topology.GroupView;
@@ -31,7 +30,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What connects the groups of a run: the requests between their leaders, and the hints about slots
@@ -77,11 +75,6 @@ public final class GroupLinks implements MovePort {
     this.layout = layout;
     this.settings = settings;
     random = environment.random();
-  }
-
-  public static boolean isRedirectionToOtherGroup(@Nullable Reply reply) {
-    return reply instanceof Reply.SimpleError error
-        && error.message().contains(OTHER_GROUP_ADDRESS.host());
   }
 
   public ClusterLayout getLayout() {
