@@ -46,6 +46,7 @@ public final class Volume implements ImageProvider, Closeable {
   private final FileVerifier verifier;
   private final ImageInstaller installer;
   private final DataRepair repair;
+  private volatile boolean hasMaintenanceLackedSpace;
 
   private Volume(SharedVolumeState shared) {
     this.shared = shared;
@@ -190,9 +191,14 @@ public final class Volume implements ImageProvider, Closeable {
     retention.setRequestedIndex(firstIndex);
   }
 
-  /** Returns whether a segment roll has used up the spare that {@link #runMaintenance} prepares. */
+  /** Returns whether the spare that {@link #runMaintenance} prepares is used up, or must grow. */
   public boolean isMaintenanceDue() {
     return !shared.getLog().hasSpareSegment();
+  }
+
+  /** Returns whether the last {@link #runMaintenance} found the disk full. */
+  public boolean hasMaintenanceLackedSpace() {
+    return hasMaintenanceLackedSpace;
   }
 
   /**
@@ -209,7 +215,9 @@ public final class Volume implements ImageProvider, Closeable {
         retention.compact(log, shared.getStore(), disk.getAvailableBytes());
         log.prepareSegment();
         log.saveMemberships(shared.getStore().getFlushedIndex().next());
+        hasMaintenanceLackedSpace = false;
       } catch (DiskFullException full) {
+        hasMaintenanceLackedSpace = true;
         log.compact(shared.getStore().getFlushedIndex(), 0);
       }
       return log.getRange().base();

@@ -395,8 +395,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
     hasRecentMaintenance = true;
     long phase = installPhase.get();
     LogPosition base = applyWaitingForSpace ? volume.deleteFlushedLog() : volume.runMaintenance();
-    if (volume.isMaintenanceDue()) {
-      // The disk is full. Without a pause, every append would start another attempt.
+    if (applyWaitingForSpace || volume.hasMaintenanceLackedSpace()) {
+      // Without a pause, every append would start another attempt.
       LockSupport.parkNanos(StorageSupervisor.DISK_FULL_RETRY_INTERVAL.toNanos() / 10);
     }
     maintenancePending.set(false);

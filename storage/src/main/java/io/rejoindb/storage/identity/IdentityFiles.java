@@ -111,8 +111,10 @@ public final class IdentityFiles {
       file.sync();
     }
     disk.syncDirectory(Disk.ROOT);
-    disk.open(COPY_NAMES.get(nextCopy), OpenMode.WRITE).close();
-    disk.syncDirectory(Disk.ROOT);
+    if (!disk.list(Disk.ROOT).contains(COPY_NAMES.get(nextCopy))) {
+      disk.open(COPY_NAMES.get(nextCopy), OpenMode.WRITE).close();
+      disk.syncDirectory(Disk.ROOT);
+    }
   }
 
   /** Durably replaces both copies. It may be repeated after a {@link DiskFullException}. */

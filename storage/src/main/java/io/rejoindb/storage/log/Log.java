@@ -25,7 +25,8 @@ public final class Log extends LogReader implements Closeable {
 
   private final SegmentPool pool;
   private final NewestSegmentFile newestFile;
-  private SegmentWriter writer;
+  private volatile SegmentWriter writer;
+  private volatile long targetSpareBytes;
   private MembershipIndex memberships;
 
   private Log(
@@ -81,7 +82,8 @@ public final class Log extends LogReader implements Closeable {
     List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();
     SegmentPool pool =
         new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
-    tail.files().stream().filter(id -> !live.contains(id)).forEach(pool::release);
+    // The former spare comes first, since an older file may need zeros to reach its size.
+    tail.files().reversed().stream().filter(id -> !live.contains(id)).forEach(pool::release);
     BatchCopy copy = tail.usedCopy();
     SegmentWriter writer =
         new SegmentWriter(
@@ -226,15 +228,16 @@ public final class Log extends LogReader implements Closeable {
     }
   }
 
-  /** Returns whether the next segment roll can proceed without preallocating. */
+  /** Returns whether the next segment is as far prepared as {@link #prepareSegment} would get. */
   public boolean hasSpareSegment() {
-    return pool.hasSpare();
+    return pool.hasSpare(computeDueSpareBytes());
   }
 
   /** Prepares the next segment, and deletes the files that are not worth recycling. */
   public void prepareSegment() throws IOException {
     pool.deleteSurplus();
-    pool.prepareSpare(computeSpareBytes(layout.sumSegmentBytes(0)));
+    targetSpareBytes = computeSpareBytes(layout.sumSegmentBytes(0));
+    pool.prepareSpare(computeDueSpareBytes());
   }
 
   /** Keeps {@link #close} from writing, so that data which is set aside stays as it was found. */
@@ -255,6 +258,18 @@ public final class Log extends LogReader implements Closeable {
     long targetBytes = Long.highestOneBit(logBytes / SEGMENT_GROWTH_DIVISOR);
     return options.alignToBlock(
         Math.clamp(targetBytes, options.minSegmentBytes(), options.maxSegmentBytes()));
+  }
+
+  /**
+   * A spare grows in steps of the smallest segment, and has its size once the current segment is
+   * half full. All members of a group roll together, and their zeros would delay each other's syncs.
+   */
+  private long computeDueSpareBytes() {
+    SegmentWriter current = writer;
+    long targetBytes = targetSpareBytes;
+    long dueBytes = 2 * current.getOffset() * targetBytes / Math.max(1, current.getSizeBytes());
+    long stepBytes = options.minSegmentBytes();
+    return Math.min(targetBytes, (dueBytes / stepBytes + 1) * stepBytes);
   }
 
   private void switchSegment(LogIndex firstIndex, List<LogEntry> entries) throws IOException {

@@ -39,8 +39,9 @@ final class SegmentPool implements Closeable {
     recyclable.add(id);
   }
 
-  boolean hasSpare() {
-    return spare.get() != null;
+  boolean hasSpare(long sizeBytes) {
+    SegmentWriter writer = spare.get();
+    return writer != null && writer.getSizeBytes() >= sizeBytes;
   }
 
   /** Returns the spare, preparing a small one first if there is none. */
@@ -52,11 +53,24 @@ final class SegmentPool implements Closeable {
     return writer;
   }
 
-  /** Ensures that there is a spare. A new one has at least {@code sizeBytes}. */
+  /** Ensures that there is a spare of at least {@code sizeBytes}. */
   synchronized void prepareSpare(long sizeBytes) throws IOException {
-    if (hasSpare()) {
+    if (hasSpare(sizeBytes)) {
       return;
     }
+    SegmentWriter shorter = spare.getAndSet(null);
+    if (shorter == null) {
+      createSpare(sizeBytes);
+      return;
+    }
+    try {
+      shorter.preallocate(sizeBytes);
+    } finally {
+      spare.set(shorter);
+    }
+  }
+
+  private void createSpare(long sizeBytes) throws IOException {
     SegmentId id = new SegmentId(nextNumber++, random.nextLong());
     SegmentId recycled = recyclable.peek();
     if (recycled != null) {

@@ -19,8 +19,8 @@ final class SegmentWriter implements Closeable {
   private final SegmentId id;
   private final LogOptions options;
   private final byte[] padding;
-  private long sizeBytes;
-  private long offset;
+  private volatile long sizeBytes;
+  private volatile long offset;
   private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
 
   SegmentWriter(Disk disk, String directory, SegmentId id, LogOptions options, long offset)
@@ -74,7 +74,9 @@ final class SegmentWriter implements Closeable {
       file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), minimumBytes - end)), end);
     }
     file.sync();
-    sizeBytes = Math.max(sizeBytes, minimumBytes);
+    if (minimumBytes > sizeBytes) {
+      sizeBytes = minimumBytes;
+    }
   }
 
   /** Returns the {@code batchBytes} of the next batch, in a buffer that the next call reuses. */
@@ -89,14 +91,14 @@ final class SegmentWriter implements Closeable {
 
   /** Writes and syncs {@code batch}, which fits in the file. {@code copyFile} is synced with it. */
   void append(ByteBuffer batch, @Nullable DiskFile copyFile) throws IOException {
-    int batchBytes = batch.remaining();
+    long endOffset = offset + batch.remaining();
     file.write(batch, offset);
     if (copyFile == null) {
       file.sync();
     } else {
       file.syncWith(copyFile);
     }
-    offset += batchBytes;
+    offset = endOffset;
   }
 
   @Override

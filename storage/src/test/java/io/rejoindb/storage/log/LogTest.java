@@ -103,6 +103,30 @@ class LogTest {
   }
 
   @Test
+  void theSpareGrowsInStepsWhileTheCurrentSegmentFills() throws IOException {
+    log.close();
+    log = Log.create(disk, "long", new LogOptions(BLOCK, 2 * BLOCK, 32 * BLOCK, BLOCK), 1, LogPosition.ZERO);
+    long previousBytes = 0;
+    long largestBytes = 0;
+    for (LogEntry entry : createEntries(1, 1, 200, 100)) {
+      log.append(List.of(entry));
+      if (!log.hasSpareSegment()) {
+        log.prepareSegment();
+      }
+      long totalBytes = 0;
+      for (Path segment : listSorted(directory.resolve("long"))) {
+        totalBytes += Files.size(segment);
+        largestBytes = Math.max(largestBytes, Files.size(segment));
+      }
+      if (previousBytes > 0) {
+        assertThat(totalBytes - previousBytes).isLessThanOrEqualTo(6 * BLOCK);
+      }
+      previousBytes = totalBytes;
+    }
+    assertThat(largestBytes).isEqualTo(32 * BLOCK);
+  }
+
+  @Test
   void aGapIsRejectedBeforeItIsWritten() throws IOException {
     assertThatThrownBy(() -> log.append(createEntries(1, 2, 2, 10)))
         .isInstanceOf(IllegalArgumentException.class);
