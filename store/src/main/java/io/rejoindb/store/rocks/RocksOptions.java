@@ -29,6 +29,9 @@ public final class RocksOptions implements AutoCloseable {
   /** Level 0 is compacted at this many files. A scan seeks in each of them. */
   static final int LEVEL0_FILE_COUNT = 2;
 
+  /** The same for small files, whose merge rewrites many times their size of the base level. */
+  static final int SMALL_LEVEL0_FILE_COUNT = 4;
+
   /** Indexes and filters may take this share: rows also have the row cache and the page cache. */
   private static final double INDEX_SHARE_OF_BLOCK_CACHE = 0.9;
 
@@ -138,7 +141,7 @@ public final class RocksOptions implements AutoCloseable {
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
         .setMaxBytesForLevelMultiplier(16)
-        .setLevel0FileNumCompactionTrigger(LEVEL0_FILE_COUNT)
+        .setLevel0FileNumCompactionTrigger(SMALL_LEVEL0_FILE_COUNT)
         .setLevel0SlowdownWritesTrigger(40)
         .setLevel0StopWritesTrigger(60)
         .setCompressionType(CompressionType.NO_COMPRESSION)

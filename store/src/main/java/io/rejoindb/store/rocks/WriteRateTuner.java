@@ -26,6 +26,7 @@ final class WriteRateTuner {
   /** From this memtable size on, one compaction at a time does not keep up in a large store. */
   private static final long HOT_MEMTABLE_BYTES = 64 << 20;
 
+  private static final long MAX_SMALL_MEMTABLE_BYTES = 16 << 20;
   private static final int MAX_BACKGROUND_JOB_COUNT = 4;
   private static final long MIN_BASE_LEVEL_BYTES = 256 << 20;
 
@@ -81,7 +82,10 @@ final class WriteRateTuner {
     int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
     // Once the memtable cannot grow, more files in level 0 keep the compactions few.
     boolean isLargest = targetBytes == totalMemtableBytes / MIN_MEMTABLE_COUNT;
-    int level0FileCount = (isLargest ? 2 : 1) * RocksOptions.LEVEL0_FILE_COUNT;
+    int level0FileCount =
+        targetBytes <= MAX_SMALL_MEMTABLE_BYTES
+            ? RocksOptions.SMALL_LEVEL0_FILE_COUNT
+            : (isLargest ? 2 : 1) * RocksOptions.LEVEL0_FILE_COUNT;
     try {
       database.setOptions(
           MutableColumnFamilyOptions.builder()
