@@ -12,6 +12,8 @@ public record ProcessFault(Kind kind, String detail) {
     UNUSABLE_BY_CLIENTS,
     /** It has recently refused a client because of the connection limit. */
     REFUSED_CONNECTIONS,
+    /** It leads, and refuses writes that add data for lack of disk space. */
+    REFUSED_GROWTH,
     /** One of its files is invalid, so it could not start again. */
     FAILED_RELOAD
   }

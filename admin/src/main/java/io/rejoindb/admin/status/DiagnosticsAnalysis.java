@@ -63,6 +63,7 @@ final class DiagnosticsAnalysis {
           case FAILED_HANDSHAKE -> Problem.Kind.FAILED_HANDSHAKE;
           case UNUSABLE_BY_CLIENTS -> Problem.Kind.UNUSABLE_BY_CLIENTS;
           case REFUSED_CONNECTIONS -> Problem.Kind.REFUSED_CONNECTIONS;
+          case REFUSED_GROWTH -> Problem.Kind.LOW_DISK_SPACE;
           case FAILED_RELOAD -> Problem.Kind.FAILED_RELOAD;
         };
     problems.addMemberSymptom(

@@ -68,8 +68,14 @@ public final class GroupAnalysis {
     int fullSpareCount = Quorum.countSpareVoters(view.findMembership().orElseThrow(), _ -> true);
     List<String> wrongClocks = ClockSkew.describeWrongClocks(members);
     boolean available = !view.getOwnership().needsConfirmation();
+    Optional<Explanation> shortage =
+        explainFault(
+            ProcessFault.Kind.REFUSED_GROWTH,
+            "It refuses writes that add data, to prevent a full disk. %s reports: %s.",
+            "Delete records, or enlarge the volumes. No restart is needed.");
     boolean healthy =
         available
+            && shortage.isEmpty()
             && members.stream().allMatch(member -> member.state().isProvenVoter())
             && spareCount == fullSpareCount
             && wrongClocks.isEmpty()
@@ -77,7 +83,7 @@ public final class GroupAnalysis {
     Explanation explanation =
         addFullDisks(
             addWrongClocks(
-                available ? explainSpareVoters(spareCount) : explainUnconfirmedSlots(),
+                available ? shortage.orElseGet(() -> explainSpareVoters(spareCount)) : explainUnconfirmedSlots(),
                 wrongClocks));
     return new GroupStatus(
         view.group(),

@@ -210,6 +210,11 @@ public final class LocalDisk implements Disk, AutoCloseable {
     return availableBytes;
   }
 
+  /** Returns the size of the file system, or 0 if it is unknown. */
+  public long getTotalBytes() {
+    return resolve(ROOT).toFile().getTotalSpace();
+  }
+
   /** Releases the lock. Everything that uses a path from {@link #resolve} must be closed first. */
   @Override
   public synchronized void close() {

@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.server.volume.SpaceGuard;
 import io.netty.channel.Channel;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.RecentTraffic;
@@ -89,6 +90,7 @@ final class DataMember implements Member {
   private final StandbyWarmer warmer;
   private final ForwardingLinks forwardingLinks;
   private final MoveHost moveHost;
+  private final SpaceGuard spaceGuard;
   private final ImageUploads imageUploads = new ImageUploads();
 
   /** The latest core on this member's own volume. It may have stopped. */
@@ -151,6 +153,13 @@ final class DataMember implements Member {
             node.getConnector(),
             topology,
             records);
+    spaceGuard =
+        new SpaceGuard(
+            topology.getLayout().groupSize(),
+            node.getBlockingExecutor(),
+            () -> records.getRequestService().findSession() != null,
+            moveHost::fetchPeerSpace);
+    node.setSpaceGuard(spaceGuard);
     warmer = new StandbyWarmer(node, records, frontend);
     forwardingLinks =
         new ForwardingLinks(
@@ -242,6 +251,7 @@ final class DataMember implements Member {
     storage.startScrubbing(
         node.getConfig().get(Settings.SCRUB_INTERVAL), () -> node.getView(group).leader() != null);
     moveHost.attachVolume(disk);
+    spaceGuard.attachVolume(disk);
     refuseUnfinalizedLeaders(volume);
     newCore.start(state, log, storage, gossip, spreadCache);
     warmer.reportWarmUpState();
@@ -433,6 +443,11 @@ final class DataMember implements Member {
     @Override
     public void syncCommitPosition(ServingSession session, ReadCallback callback) {
       requireNonNull(core).syncCommitPosition(session, callback);
+    }
+
+    @Override
+    public @Nullable String findSpaceShortage() {
+      return spaceGuard.findShortage();
     }
 
     @Override

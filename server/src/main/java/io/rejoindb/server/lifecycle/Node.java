@@ -1,5 +1,7 @@
 package io.rejoindb.server.lifecycle;
 
+import java.util.Optional;
+import io.rejoindb.server.volume.SpaceGuard;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.ForeignVolume;
@@ -71,6 +73,7 @@ final class Node implements NodeHandle {
   private volatile NodeState state = new NodeState(NodeState.Phase.STARTING, "");
   private volatile @Nullable String diskFullReason;
   private volatile @Nullable ForeignVolume foreignVolume;
+  private volatile @Nullable SpaceGuard spaceGuard;
   private volatile List<FileReloader> reloaders = List.of();
 
   /** Throws {@link ConfigException} if one of the {@link StartInputs} is unusable. */
@@ -318,6 +321,10 @@ final class Node implements NodeHandle {
     return eventLog.getRecentEvents();
   }
 
+  void setSpaceGuard(SpaceGuard guard) {
+    spaceGuard = guard;
+  }
+
   void setReloaders(List<FileReloader> reloaders) {
     this.reloaders = reloaders;
   }
@@ -329,6 +336,9 @@ final class Node implements NodeHandle {
     reloaders.stream()
         .flatMap(reloader -> reloader.findError().stream())
         .forEach(error -> faults.add(new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, error)));
+    Optional.ofNullable(spaceGuard)
+        .map(SpaceGuard::findShortage)
+        .ifPresent(detail -> faults.add(new ProcessFault(ProcessFault.Kind.REFUSED_GROWTH, detail)));
     return faults;
   }
 }

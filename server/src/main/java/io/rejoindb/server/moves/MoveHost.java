@@ -108,20 +108,32 @@ public final class MoveHost implements MovePort {
 
   @Override
   public void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback) {
-    CompletableFuture<MoveReply.FreeSpace> least = measureSpace(requireNonNull(volume));
-    for (MemberAddress member : topology.getMembers(topology.getOwnGroup())) {
-      if (!member.name().equals(topology.getSelf().name())) {
-        least =
-            least.thenCombine(
-                requestSpace(member),
-                (space, reply) ->
-                    reply instanceof MoveReply.FreeSpace other
-                            && other.availableBytes() < space.availableBytes()
-                        ? other
-                        : space);
-      }
-    }
-    least.thenAccept(callback);
+    measureSpace(requireNonNull(volume))
+        .thenCombine(
+            fetchPeerSpace(),
+            (own, peers) ->
+                peers.stream()
+                    .reduce(
+                        own,
+                        (least, other) ->
+                            other.availableBytes() < least.availableBytes() ? other : least))
+        .thenAccept(callback);
+  }
+
+  /** Returns the free space of each other data member that answers in time. */
+  public CompletableFuture<List<MoveReply.FreeSpace>> fetchPeerSpace() {
+    List<CompletableFuture<MoveReply>> replies =
+        topology.getMembers(topology.getOwnGroup()).stream()
+            .filter(member -> !member.name().equals(topology.getSelf().name()))
+            .map(this::requestSpace)
+            .toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ ->
+            replies.stream()
+                .map(CompletableFuture::join)
+                .filter(MoveReply.FreeSpace.class::isInstance)
+                .map(MoveReply.FreeSpace.class::cast)
+                .toList());
   }
 
   @Override

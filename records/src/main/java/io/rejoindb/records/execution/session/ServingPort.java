@@ -1,5 +1,6 @@
 package io.rejoindb.records.execution.session;
 
+import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -19,6 +20,11 @@ public interface ServingPort extends ExecutionListener {
   /** Calls {@code Replica.syncCommitPosition}. The default is for a host without other groups. */
   default void syncCommitPosition(ServingSession session, ReadCallback callback) {
     confirmRead(session, callback);
+  }
+
+  /** Returns why the group has no space for writes that add data, or null if it has. */
+  default @Nullable String findSpaceShortage() {
+    return null;
   }
 
   /** Returns whether the process mostly waits for a CPU. */

@@ -1,5 +1,8 @@
 package io.rejoindb.records.execution.write;
 
+import io.rejoindb.records.execution.session.ServingPort;
+import io.rejoindb.commands.spec.DataGrowth;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.execution.session.MeteredRows;
 import io.rejoindb.records.execution.session.SessionContext;
@@ -29,7 +32,7 @@ final class TurnRunner {
   private final RowFetcher fetcher;
   private final ValueStager stager;
   private final LongWriteRunner longWrites;
-  private final ExecutionListener listener;
+  private final ServingPort port;
   private final long maxLoopWorkBytes;
 
   private enum Step {
@@ -53,7 +56,7 @@ final class TurnRunner {
     this.fetcher = fetcher;
     this.stager = stager;
     longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler, window);
-    listener = context.port();
+    port = context.port();
     maxLoopWorkBytes = context.options().maxLoopWorkBytes();
   }
 
@@ -83,7 +86,7 @@ final class TurnRunner {
               ? Step.SUSPENDED
               : attemptRequest(queue, proposal, ignoresLocks);
       if (step == Step.EXECUTED) {
-        queue.getFirstRequest().reportExecution(listener, longWrites.hasOnlyReadSnapshot(queue));
+        queue.getFirstRequest().reportExecution(port, longWrites.hasOnlyReadSnapshot(queue));
         longWrites.removeRequest(queue);
         proposal.addRequest(queue, queue.removeExecutedRequest(nowNanos));
       }
@@ -128,6 +131,16 @@ final class TurnRunner {
 
   private Step attemptRequest(WriteQueue queue, Proposal proposal, boolean ignoresLocks) {
     Request request = queue.getFirstRequest();
+    String shortage = port.findSpaceShortage();
+    if (shortage != null
+        && !hasStarted(queue)
+        && request.listArguments().stream().anyMatch(DataGrowth::mayAddData)) {
+      request.refuseExecution(
+          Reply.error(
+              "NOTAPPLIED the group is short of disk space, and executes only reads and deletions: "
+                  + shortage));
+      return Step.EXECUTED;
+    }
     boolean isLong = longWrites.isAdmitted(queue);
     if (!request.getLargeValues().isEmpty() && !isLong && !stager.isOwner(queue)) {
       stager.addValues(queue, request.getLargeValues());

@@ -1,0 +1,30 @@
+package io.rejoindb.commands.spec;
+
+import java.util.List;
+import java.util.Set;
+
+/** Tells the writes that may add data from those that a nearly full group still executes. */
+public final class DataGrowth {
+  /** These remove data, now or at an expiry time. */
+  private static final Set<String> REMOVING_NAMES =
+      Set.of(
+          """
+          del unlink delifeq getdel flushall flushdb rj.flush expire pexpire expireat pexpireat
+          hdel hgetdel lpop rpop lmpop blpop brpop blmpop lrem ltrim spop srem
+          zpopmin zpopmax zmpop bzpopmin bzpopmax bzmpop zrem zremrangebyrank zremrangebyscore
+          zremrangebylex xdel xtrim xack
+          """
+              .split("\\s+", -1));
+
+  private DataGrowth() {}
+
+  /** Returns whether the command in {@code words}, or one that it runs, may add data. */
+  public static boolean mayAddData(byte[][] words) {
+    CommandSpec spec = CommandSpecs.find(words[0]);
+    if (spec == null || !spec.isWrite() || REMOVING_NAMES.contains(spec.getName())) {
+      return false;
+    }
+    List<Invocation> nested = spec.listNestedCommands(words);
+    return nested.isEmpty() || nested.stream().anyMatch(command -> mayAddData(command.words()));
+  }
+}

@@ -1,0 +1,104 @@
+package io.rejoindb.server.volume;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.records.moves.MoveReply.FreeSpace;
+import io.rejoindb.platform.disk.LocalDisk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a leader refuses the writes that add data. The volumes of a group fill together,
+ * and full ones could neither log a deletion, nor compact, nor start. So it refuses while its own
+ * volume is down to a reserve, unless a majority of the members has more.
+ */
+public final class SpaceGuard {
+  private static final long MAX_RESERVE_BYTES = 512 << 20;
+  private static final int VOLUME_BYTES_PER_RESERVED_BYTE = 4;
+
+  /** The next check comes before writes at this rate can have reached the reserve. */
+  private static final long MAX_BYTES_PER_MILLI = 1 << 20;
+
+  private static final long MIN_INTERVAL_MILLIS = 100;
+  private static final long MAX_INTERVAL_MILLIS = 5_000;
+
+  private final int memberCount;
+  private final Executor blockingExecutor;
+  private final BooleanSupplier isLeader;
+  private final Supplier<CompletableFuture<List<FreeSpace>>> peerSpaceFetcher;
+  private volatile @Nullable LocalDisk volume;
+  private volatile @Nullable String shortage;
+
+  /**
+   * Creates an idle guard.
+   *
+   * @param peerSpaceFetcher gives the free space of each other data member that answers
+   */
+  public SpaceGuard(
+      int memberCount,
+      Executor blockingExecutor,
+      BooleanSupplier isLeader,
+      Supplier<CompletableFuture<List<FreeSpace>>> peerSpaceFetcher) {
+    this.memberCount = memberCount;
+    this.blockingExecutor = blockingExecutor;
+    this.isLeader = isLeader;
+    this.peerSpaceFetcher = peerSpaceFetcher;
+  }
+
+  /** Checks {@code disk} from now on, until the executor stops. */
+  public synchronized void attachVolume(LocalDisk disk) {
+    boolean isFirst = volume == null;
+    volume = disk;
+    if (isFirst) {
+      scheduleCheck(0);
+    }
+  }
+
+  /** Returns why growth is refused, or null if it is not. Any thread may call it. */
+  public @Nullable String findShortage() {
+    return shortage;
+  }
+
+  private void scheduleCheck(long delayMillis) {
+    Executor delayed =
+        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, blockingExecutor);
+    // The check fails while the volume is closed.
+    var _ =
+        CompletableFuture.supplyAsync(this::checkSpace, delayed)
+            .thenCompose(interval -> interval)
+            .exceptionally(_ -> MAX_INTERVAL_MILLIS)
+            .thenAccept(this::scheduleCheck);
+  }
+
+  /** Returns the milliseconds until the next check. */
+  private CompletableFuture<Long> checkSpace() {
+    LocalDisk disk = requireNonNull(volume);
+    long reserveBytes =
+        Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes() / VOLUME_BYTES_PER_RESERVED_BYTE);
+    long freeBytes = disk.getAvailableBytes();
+    if (freeBytes >= reserveBytes || !isLeader.getAsBoolean()) {
+      shortage = null;
+      return CompletableFuture.completedFuture(
+          Math.clamp(
+              (freeBytes - reserveBytes) / MAX_BYTES_PER_MILLI,
+              MIN_INTERVAL_MILLIS,
+              MAX_INTERVAL_MILLIS));
+    }
+    return peerSpaceFetcher
+        .get()
+        .thenApply(peers -> {
+          long count = peers.stream().filter(peer -> peer.availableBytes() >= reserveBytes).count();
+          shortage =
+              count > memberCount / 2
+                  ? null
+                  : "the leader has %d MiB free, and only %d of %d members have the reserve of %d MiB"
+                      .formatted(freeBytes >> 20, count, memberCount, reserveBytes >> 20);
+          return MIN_INTERVAL_MILLIS;
+        });
+  }
+}
