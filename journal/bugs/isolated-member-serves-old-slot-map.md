@@ -34,4 +34,4 @@ The Java client and the gateway route by slot, name themselves with `CLIENT SETI
 
 **What remains** is a map that was right when it was supplied, and that the [library keeps](keyless-commands-omit-a-group.md).
 
-**Tests.** `SlotMapConfirmerTest`.
+**Tests.** `SlotMapConfirmerTest`, and the seeds and two mutants of `SlotMapMutationTest`.

@@ -3,9 +3,6 @@ package io.rejoindb.acceptance.faults;
 import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.testbed.cluster.ServerProcess;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.acceptance.fixture.SmallFileSystem;
@@ -15,8 +12,11 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
 import java.util.Base64;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

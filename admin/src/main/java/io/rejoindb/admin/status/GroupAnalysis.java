@@ -83,7 +83,9 @@ public final class GroupAnalysis {
     Explanation explanation =
         addFullDisks(
             addWrongClocks(
-                available ? shortage.orElseGet(() -> explainSpareVoters(spareCount)) : explainUnconfirmedSlots(),
+                available
+                    ? shortage.orElseGet(() -> explainSpareVoters(spareCount))
+                    : explainUnconfirmedSlots(),
                 wrongClocks));
     return new GroupStatus(
         view.group(),

@@ -2,7 +2,6 @@ package io.rejoindb.server.lifecycle;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.server.volume.SpaceGuard;
 import io.netty.channel.Channel;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.RecentTraffic;
@@ -48,6 +47,7 @@ import io.rejoindb.server.standby.ForwardingLinks;
 import io.rejoindb.server.standby.StandbyWarmer;
 import io.rejoindb.server.volume.ImageUploads;
 import io.rejoindb.server.volume.LogServer;
+import io.rejoindb.server.volume.SpaceGuard;
 import io.rejoindb.server.volume.StorageMetrics;
 import io.rejoindb.server.volume.ThreadedReplicaStorage;
 import io.rejoindb.server.volume.TransferProgress;

@@ -1,7 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import java.util.Optional;
-import io.rejoindb.server.volume.SpaceGuard;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.ForeignVolume;
@@ -29,6 +27,7 @@ import io.rejoindb.server.node.LoggedEvent;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.node.RecentFaults;
+import io.rejoindb.server.volume.SpaceGuard;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.Credentials;
 import io.rejoindb.transport.PeerTransport;
@@ -41,6 +40,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -338,7 +338,8 @@ final class Node implements NodeHandle {
         .forEach(error -> faults.add(new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, error)));
     Optional.ofNullable(spaceGuard)
         .map(SpaceGuard::findShortage)
-        .ifPresent(detail -> faults.add(new ProcessFault(ProcessFault.Kind.REFUSED_GROWTH, detail)));
+        .ifPresent(
+            detail -> faults.add(new ProcessFault(ProcessFault.Kind.REFUSED_GROWTH, detail)));
     return faults;
   }
 }

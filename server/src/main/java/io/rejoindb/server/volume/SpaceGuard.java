@@ -2,8 +2,8 @@ package io.rejoindb.server.volume;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.records.moves.MoveReply.FreeSpace;
 import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.records.moves.MoveReply.FreeSpace;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.site;
 
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotClaim;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
@@ -40,6 +41,7 @@ final class SiteReplica implements GossipHost {
   private final List<GossipLink> links = new ArrayList<>();
 
   private @Nullable LeaderHint leader;
+  private Consumer<Consumer<SlotOwnership>> ownershipReader = _ -> {};
   private boolean isRunning = true;
   private boolean hasPower = true;
 
@@ -108,6 +110,16 @@ final class SiteReplica implements GossipHost {
   void setLeader(LeaderHint newLeader) {
     leader = newLeader;
     agent.onLeaderChanged(newLeader);
+  }
+
+  /** Makes {@code reader} answer {@link #readOwnership}. */
+  void setOwnershipReader(Consumer<Consumer<SlotOwnership>> reader) {
+    ownershipReader = reader;
+  }
+
+  @Override
+  public void readOwnership(Consumer<SlotOwnership> onConfirmed) {
+    ownershipReader.accept(onConfirmed);
   }
 
   void stop() {

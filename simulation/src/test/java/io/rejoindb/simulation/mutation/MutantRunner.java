@@ -5,6 +5,7 @@ import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.run.RunProfile;
 import io.rejoindb.simulation.run.SeededRun;
 import io.rejoindb.simulation.scenario.Scenario;
+import io.rejoindb.simulation.site.SlotMapRun;
 import java.util.function.BiFunction;
 
 /** Runs a scenario or a seed inside a {@link MutantLoader}, and returns the name of the failure. */
@@ -39,8 +40,14 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: the same, with blocked clients. */
   static final String BLOCKING = "blocking";
 
+  /** In place of a scenario's name: a {@link SlotMapRun}. */
+  static final String SLOT_MAPS = "slot maps";
+
   @Override
   public String apply(String scenarioName, Long seed) {
+    if (scenarioName.equals(SLOT_MAPS)) {
+      return SlotMapRun.run(seed);
+    }
     Trace.Output output = Trace.Output.NONE;
     var result =
         switch (scenarioName) {

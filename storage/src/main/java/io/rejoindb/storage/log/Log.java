@@ -262,7 +262,8 @@ public final class Log extends LogReader implements Closeable {
 
   /**
    * A spare grows in steps of the smallest segment, and has its size once the current segment is
-   * half full. All members of a group roll together, and their zeros would delay each other's syncs.
+   * half full. All members of a group roll together, and their zeros would delay each other's
+   * syncs.
    */
   private long computeDueSpareBytes() {
     SegmentWriter current = writer;

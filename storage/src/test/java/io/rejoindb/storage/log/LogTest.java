@@ -105,7 +105,9 @@ class LogTest {
   @Test
   void theSpareGrowsInStepsWhileTheCurrentSegmentFills() throws IOException {
     log.close();
-    log = Log.create(disk, "long", new LogOptions(BLOCK, 2 * BLOCK, 32 * BLOCK, BLOCK), 1, LogPosition.ZERO);
+    log =
+        Log.create(
+            disk, "long", new LogOptions(BLOCK, 2 * BLOCK, 32 * BLOCK, BLOCK), 1, LogPosition.ZERO);
     long previousBytes = 0;
     long largestBytes = 0;
     for (LogEntry entry : createEntries(1, 1, 200, 100)) {

@@ -1,6 +1,5 @@
 package io.rejoindb.records.execution.session;
 
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -8,6 +7,7 @@ import io.rejoindb.consensus.port.ReadCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.request.ExecutionListener;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the record service needs from the consensus core. Any thread may call it. */
 public interface ServingPort extends ExecutionListener {

@@ -1,16 +1,15 @@
 package io.rejoindb.records.execution.write;
 
-import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.commands.spec.DataGrowth;
-import io.rejoindb.resp.Reply;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.execution.session.MeteredRows;
+import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.execution.session.WorkLimitException;
 import io.rejoindb.records.keyspace.KeySetLockedException;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.request.ExecutionListener;
 import io.rejoindb.records.request.Request;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.store.CacheMissException;
 import org.jspecify.annotations.Nullable;
 
