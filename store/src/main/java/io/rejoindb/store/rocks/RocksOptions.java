@@ -140,6 +140,7 @@ public final class RocksOptions implements AutoCloseable {
         .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
         .setMemtablePrefixBloomSizeRatio(0.02)
         .setMemtableWholeKeyFiltering(true)
+        .setMaxBytesForLevelBase(WriteRateTuner.MEMTABLES_PER_BASE_LEVEL * MIN_MEMTABLE_BYTES)
         .setMaxBytesForLevelMultiplier(16)
         .setLevel0FileNumCompactionTrigger(SMALL_LEVEL0_FILE_COUNT)
         .setLevel0SlowdownWritesTrigger(40)

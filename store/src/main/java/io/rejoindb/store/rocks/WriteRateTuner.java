@@ -28,10 +28,11 @@ final class WriteRateTuner {
 
   private static final long MAX_SMALL_MEMTABLE_BYTES = 16 << 20;
   private static final int MAX_BACKGROUND_JOB_COUNT = 4;
-  private static final long MIN_BASE_LEVEL_BYTES = 256 << 20;
 
-  /** A larger base level saves a whole level, in which every scan would seek. */
-  private static final int MEMTABLES_PER_BASE_LEVEL = 16;
+  /**
+   * A larger base level saves a level in which scans seek, but each merge of level 0 rewrites it.
+   */
+  static final int MEMTABLES_PER_BASE_LEVEL = 16;
 
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -93,8 +94,7 @@ final class WriteRateTuner {
               .setArenaBlockSize(targetBytes / 8)
               .setMaxWriteBufferNumber(
                   (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
-              .setMaxBytesForLevelBase(
-                  Math.max(MIN_BASE_LEVEL_BYTES, MEMTABLES_PER_BASE_LEVEL * targetBytes))
+              .setMaxBytesForLevelBase(MEMTABLES_PER_BASE_LEVEL * targetBytes)
               .setLevel0FileNumCompactionTrigger(level0FileCount)
               .build());
       database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
