@@ -34,6 +34,8 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 ## Storage and catch-up
 
 - [log-format](log-format.md): The log's write path and format
+- [background-writes](background-writes.md): Background writes of a quiet group
+- [space-reserve](space-reserve.md): A reserve of disk space
 - [one-sync-per-batch](one-sync-per-batch.md): One sync per batch
 - [async-log-writes](async-log-writes.md): Why the log keeps its own thread
 - [flush-stalls](flush-stalls.md): Memtable flushes in the tail latency

@@ -1,0 +1,26 @@
+# A reserve of disk space
+
+## Problem
+
+An application wrote until three of five equal volumes were full. `DEL` then got no reply, and a restart made the group unavailable until the volumes were enlarged.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A ballast file that a full member deletes | The next writes would use up its space too |
+| Refuse on the leader's free space alone | One small or crowded disk would stop writes that four other members can store. Today that leader hands over. |
+| Every member reports its free space all the time | A protocol change and traffic in every idle group, for unequal volumes only |
+| The leader asks the others only while it is short itself | **Chosen:** `SpaceGuard`. It reuses the request of slot moves, and costs a group with space one `statfs` per member every 5 s. |
+
+The error is `NOTAPPLIED`, not Valkey's `OOM`: clients retry it, it leaves no hole in a pipeline, and it says nothing false about an earlier attempt of `RJ.ONCE`.
+`DataGrowth` decides by the command's name, before a large value is staged. An overwrite counts as growth, since it takes space until a compaction.
+
+The size of the reserve was not tuned. The retained log counts as used, so a small volume refuses when its store has a little over a third of it.
+
+## Limits
+
+- A majority with much less space than its leader still fills. So does a quota, which `statfs` does not show.
+- Deleted space returns by the ordinary compactions. After a small deletion, a group can keep refusing.
+
+**Test.** `NearlyFullGroupTest`. `FullDiskTest.groupWithEveryDiskFullAcknowledgesOnlyWhatItStored` is unchanged, but the refusal can now precede its first `ENOSPC`.
