@@ -11,6 +11,7 @@ import io.rejoindb.cli.backup.RestoreCommand;
 import io.rejoindb.cli.backup.RestoreRecordsCommand;
 import io.rejoindb.cli.backup.RestoreVolumeCommand;
 import io.rejoindb.cli.feed.ChangesCommand;
+import io.rejoindb.cli.operations.ControllerCommand;
 import io.rejoindb.cli.operations.DashboardCommand;
 import io.rejoindb.cli.operations.DeclareLostCommand;
 import io.rejoindb.cli.operations.DrainCommand;
@@ -107,6 +108,7 @@ public final class RootCommand {
           MoveLeaderCommand.class,
           ReplaceMemberCommand.class,
           DrainCommand.class,
+          ControllerCommand.class,
           DeclareLostCommand.class,
           ForceRecoverCommand.class,
           VerifyCommand.class,

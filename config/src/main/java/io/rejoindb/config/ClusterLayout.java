@@ -154,6 +154,11 @@ public record ClusterLayout(
     return new MemberName(name + "-" + group.value() + "-" + memberIndex);
   }
 
+  /** Returns the {@code M} of a data member's name. */
+  public static int getMemberIndex(MemberName member) {
+    return Integer.parseInt(member.value().substring(member.value().lastIndexOf('-') + 1));
+  }
+
   /** Returns the data members with which {@code group} is created. */
   public List<MemberName> getMembers(GroupId group) {
     return IntStream.range(0, groupSize).mapToObj(index -> getMemberName(group, index)).toList();

@@ -106,11 +106,29 @@ public record Placement(
     return layout.groupSize() / 2;
   }
 
+  /**
+   * Returns the one of {@code candidates} on which to place one more process.
+   *
+   * @param assignments the machines of the existing processes, which need not be candidates
+   * @param peers the other processes of its groups
+   */
+  public static Machine selectMachine(
+      ClusterLayout layout,
+      List<Machine> candidates,
+      Map<MemberName, Machine> assignments,
+      List<MemberName> peers) {
+    Assigner assigner = new Assigner(candidates, Ports.DEFAULT_BASE_PORT);
+    assignments.forEach(
+        (name, machine) -> assigner.addProcess(name, machine, computeWeight(layout, name)));
+    return assigner.selectMachine(peers);
+  }
+
   private static int computeWeight(ClusterLayout layout, MemberName name) {
     return Math.ceilDiv(layout.getGroupsOf(name).size(), WITNESS_GROUPS_PER_REPLICA);
   }
 
-  private static Machine parseMachine(List<String> fields) {
+  /** Parses the fields {@code HOST ZONE}, or throws {@link IllegalArgumentException}. */
+  public static Machine parseMachine(List<String> fields) {
     if (fields.size() != 2) {
       throw new IllegalArgumentException(
           "expected HOST ZONE, but got \"" + String.join(" ", fields) + "\"");
@@ -136,35 +154,41 @@ public record Placement(
       addresses.put(name, address);
       for (Machine machine : machines) {
         if (machine.host().equals(address.host())) {
-          machineByName.put(name, machine);
-          weights.merge(machine, weight, Integer::sum);
+          addProcess(name, machine, weight);
           nextPorts.merge(machine, address.port() + Ports.PORTS_PER_PROCESS, Math::max);
         }
       }
     }
 
+    void addProcess(MemberName name, Machine machine, int weight) {
+      machineByName.put(name, machine);
+      weights.merge(machine, weight, Integer::sum);
+    }
+
     /** Picks the machine, then the zone, with the fewest of {@code peers}, then the least used. */
+    Machine selectMachine(List<MemberName> peers) {
+      Map<String, Long> peersByHost = countBy(Machine::host, peers);
+      Map<String, Long> peersByZone = countBy(Machine::zone, peers);
+      return Collections.min(
+          machines,
+          Comparator.comparingLong(
+                  (Machine candidate) -> peersByHost.getOrDefault(candidate.host(), 0L))
+              .thenComparingLong(candidate -> peersByZone.getOrDefault(candidate.zone(), 0L))
+              .thenComparingInt(candidate -> weights.getOrDefault(candidate, 0)));
+    }
+
     void assign(MemberName name, int weight, List<MemberName> peers) {
       if (addresses.containsKey(name)) {
         return;
       }
-      Map<String, Long> peersByHost = countBy(Machine::host, peers);
-      Map<String, Long> peersByZone = countBy(Machine::zone, peers);
-      Machine machine =
-          Collections.min(
-              machines,
-              Comparator.comparingLong(
-                      (Machine candidate) -> peersByHost.getOrDefault(candidate.host(), 0L))
-                  .thenComparingLong(candidate -> peersByZone.getOrDefault(candidate.zone(), 0L))
-                  .thenComparingInt(candidate -> weights.getOrDefault(candidate, 0)));
-      weights.merge(machine, weight, Integer::sum);
+      Machine machine = selectMachine(peers);
+      addProcess(name, machine, weight);
       int port = Math.max(basePort, nextPorts.getOrDefault(machine, basePort));
       nextPorts.put(machine, port + Ports.PORTS_PER_PROCESS);
       if (basePort < 1 || port > Ports.MAX_BASE_PORT) {
         throw new ConfigException(
             "base port " + basePort + " leaves too few ports on " + machine.host());
       }
-      machineByName.put(name, machine);
       addresses.put(name, new Address(machine.host(), port));
     }
 

@@ -43,6 +43,14 @@ public final class LossDeclarer {
         name -> declareMemberLost(requireNonNull(views.get(client.getGroupOf(name))), name));
   }
 
+  /** Returns the processes that must be told that {@code name} is lost. */
+  public static List<GroupView.Responder> listRecipients(GroupView view, MemberName name) {
+    return view.getResponders().stream()
+        .filter(
+            responder -> !(responder.name().equals(name) && responder.report().representsMember()))
+        .toList();
+  }
+
   private Outcome declareMemberLost(GroupView view, MemberName name) {
     GroupId group = view.group();
     Membership membership = view.findMembership().orElse(null);
@@ -65,17 +73,16 @@ public final class LossDeclarer {
       return new Outcome(name, group, true, "it is already absent; recovery does not wait for it");
     }
     return sendDeclaration(
-        view, new AdminAction.DeclareLost(name, generation), Quorum.getDataMajority(membership));
+        view,
+        new AdminAction.DeclareLost(name, generation, null),
+        Quorum.getDataMajority(membership));
   }
 
   private Outcome sendDeclaration(
       GroupView view, AdminAction.DeclareLost action, int requiredCount) {
     int acceptedCount = 0;
     StringBuilder rejections = new StringBuilder();
-    for (GroupView.Responder responder : view.getResponders()) {
-      if (responder.name().equals(action.name()) && responder.report().representsMember()) {
-        continue;
-      }
+    for (GroupView.Responder responder : listRecipients(view, action.name())) {
       RequestResult result = client.send(responder.observation(), view.group(), action);
       if (!result.accepted()) {
         rejections.append("; ").append(responder.name()).append(": ").append(result.detail());

@@ -16,9 +16,9 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** {@code replace-member}: gives a data member's seat to a running process with another name. */
@@ -126,25 +126,30 @@ public final class MemberReplacer {
         .toList();
   }
 
-  /** Takes the next step if it is safe, and returns what remains to be waited for. */
-  private String requestReplacement(
-      GroupView view, MemberName oldName, MemberName newName, Poller poller) {
-    boolean newProcessRuns =
-        view.getObservation(newName)
-            .findCore(view.group())
-            .filter(core -> core.report().volumeUse() == VolumeUse.OWN)
-            .isPresent();
-    if (!newProcessRuns) {
-      return newName + " to run on an empty volume; give it an address and start it";
+  /** Returns what must be waited for before the leader is asked to replace {@code oldName}. */
+  public static Optional<String> findObstacle(
+      GroupView view, MemberName oldName, MemberName newName) {
+    if (!view.showsOwnVolume(view.getObservation(newName))) {
+      return Optional.of(newName + " to run on an empty volume; give it an address and start it");
     }
     List<MemberName> unawareMembers = listMembersWithoutSuccessor(view, oldName, newName);
     if (!unawareMembers.isEmpty()) {
-      return "the address files of %s to list %s; in a cluster of one group, only those show a recovery that %s is retired"
-          .formatted(StatusText.formatNames(unawareMembers), newName, oldName);
+      return Optional.of(
+          "the address files of %s to list %s; in a cluster of one group, only those show a recovery that %s is retired"
+              .formatted(StatusText.formatNames(unawareMembers), newName, oldName));
     }
     StopSafety safety = StopSafety.evaluateGroups(List.of(view), Set.of(oldName));
-    if (!safety.safe()) {
-      return "a safe moment to remove " + oldName + ": " + safety.reason();
+    return safety.safe()
+        ? Optional.empty()
+        : Optional.of("a safe moment to remove " + oldName + ": " + safety.reason());
+  }
+
+  /** Takes the next step if it is safe, and returns what remains to be waited for. */
+  private String requestReplacement(
+      GroupView view, MemberName oldName, MemberName newName, Poller poller) {
+    Optional<String> obstacle = findObstacle(view, oldName, newName);
+    if (obstacle.isPresent()) {
+      return obstacle.get();
     }
     GroupView.Responder leader = view.findLeader().orElseThrow();
     if (leader.name().equals(oldName)) {

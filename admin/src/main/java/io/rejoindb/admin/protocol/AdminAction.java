@@ -8,6 +8,7 @@ import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
@@ -92,8 +93,14 @@ public sealed interface AdminAction {
     }
   }
 
-  /** See {@link Replica#declareLost}. */
-  record DeclareLost(MemberName name, Generation generation) implements AdminAction {
+  /**
+   * See {@link Replica#declareLost}.
+   *
+   * @param recipient the generation of the process that the sender has observed, so that a delayed
+   *     request does not reach its successor; null for any process
+   */
+  record DeclareLost(MemberName name, Generation generation, @Nullable GenerationId recipient)
+      implements AdminAction {
     public DeclareLost {
       requireNonNull(name, "name is missing");
       requireNonNull(requireNonNull(generation, "generation is missing").id(), "id is missing");
@@ -101,7 +108,9 @@ public sealed interface AdminAction {
 
     @Override
     public RequestResult applyTo(Replica replica) {
-      return replica.declareLost(new LossDeclaration(name, generation));
+      return recipient == null || recipient.equals(replica.getStatus().report().generation())
+          ? replica.declareLost(new LossDeclaration(name, generation))
+          : RequestResult.reject("this process no longer has generation " + recipient);
     }
   }
 

@@ -13,6 +13,7 @@ import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.scheduler.Fault;
+import io.rejoindb.testbed.scheduler.MachineScheduler;
 import io.rejoindb.testbed.scheduler.Scheduler;
 import io.rejoindb.testbed.scheduler.SchedulerReport;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
@@ -40,6 +42,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SchedulerCommand implements Callable<Integer> {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(30);
+  private static final List<String> MACHINE_OPTIONS =
+      List.of("--config", "--directory", "--init", "--machines");
 
   @Spec CommandSpec spec;
 
@@ -88,11 +92,22 @@ public final class SchedulerCommand implements Callable<Integer> {
       description = "How long the processes run on after the report (default: ${DEFAULT-VALUE}).")
   Duration lingerTime;
 
+  @Option(
+      names = "--machines",
+      paramLabel = "FILE",
+      description =
+          "Instead of a plan, follow this file of HOST ZONE [up|cordoned|down|fenced] lines until Ctrl-C, and answer the controller's hook.")
+  @Nullable Path machineFile;
+
   @Mixin PlanOptions plan;
   @Mixin ReportOptions report;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (machineFile != null) {
+      runMachines(machineFile);
+      return 0;
+    }
     LocalCluster cluster = openCluster();
     try (ExitCleanup _ = new ExitCleanup(cluster::close)) {
       Stream<List<Fault>> rounds = plan.createPlan(cluster);
@@ -100,6 +115,25 @@ public final class SchedulerCommand implements Callable<Integer> {
       try (var _ = new GroupChangeWatcher(cluster, report::printProgress)) {
         return runPlan(cluster, rounds);
       }
+    }
+  }
+
+  private void runMachines(Path file) throws IOException, InterruptedException {
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      if (!MACHINE_OPTIONS.contains(option.longestName())) {
+        throw new ConfigException("--machines excludes " + option.longestName());
+      }
+    }
+    LocalCluster cluster =
+        LocalCluster.open(
+            configOption.loadConfig(), LocalOptions.create(Launcher.getCurrent(), directory));
+    try (ExitCleanup _ = new ExitCleanup(cluster::close)) {
+      MachineScheduler scheduler = new MachineScheduler(cluster, file, report::printProgress);
+      if (runsInit) {
+        ClusterInitializer.initialize(cluster.getAdmin(), report.createPoller(START_TIMEOUT));
+      }
+      report.printProgress("Following " + file + ".");
+      scheduler.run();
     }
   }
 

@@ -20,7 +20,7 @@ public final class Generations implements Observer {
     }
   }
 
-  @Nullable CoreHost findOpener(GenerationId id) {
+  public @Nullable CoreHost findOpener(GenerationId id) {
     return openers.get(id);
   }
 

@@ -30,7 +30,10 @@ public enum RunProfile {
   /** Groups between which slots move, behind a gateway. No seed selects it by itself. */
   GATEWAY,
   /** The same, with clients that block on lists, sorted sets and streams. */
-  BLOCKING;
+  BLOCKING,
+
+  /** A group on machines that die, with faulty controllers. No seed selects it by itself. */
+  CONTROLLER;
 
   private static final int BACKUP_SEED_INTERVAL = 4;
   private static final List<RunProfile> CYCLE =

@@ -10,6 +10,7 @@ import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.GroupRebuilder;
 import io.rejoindb.simulation.control.InitCommand;
+import io.rejoindb.simulation.controller.MachineFaults;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.fault.FaultMix;
@@ -77,6 +78,15 @@ public final class SeededRun {
     }
     if (profile == RunProfile.GATEWAY) {
       return RunResult.capture(seed, environment, new GatewayRun(environment, scope)::execute);
+    }
+    if (profile == RunProfile.CONTROLLER) {
+      return RunResult.capture(
+          seed,
+          environment,
+          () ->
+              new MachineFaults(environment, scope).run()
+                  ? Verdict.CONVERGED
+                  : Verdict.BEYOND_FAULT_BOUND);
     }
     SeededRun run = new SeededRun(environment, profile, scope);
     if (seed % RepeatedHandovers.SEED_INTERVAL == 0) {

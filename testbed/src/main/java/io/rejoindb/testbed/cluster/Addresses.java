@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The address at which each name starts next, and the address file, which may lag behind it.
@@ -131,6 +133,20 @@ public final class Addresses {
   public synchronized void publishAddresses(Iterable<MemberName> names) throws IOException {
     keepNewNames();
     names.forEach(name -> published.put(name, getAddress(name)));
+    AddressFile.writeAddresses(file, published);
+  }
+
+  public synchronized List<MemberName> listPublishedNames() {
+    return List.copyOf(published.keySet());
+  }
+
+  /** Publishes {@code address}, or removes the name if that is null. It outlasts the cluster. */
+  public synchronized void replaceAddress(MemberName name, @Nullable Address address)
+      throws IOException {
+    keepNewNames();
+    for (Map<MemberName, Address> addresses : List.of(original, assigned, published)) {
+      addresses.compute(name, (_, _) -> address);
+    }
     AddressFile.writeAddresses(file, published);
   }
 

@@ -146,7 +146,12 @@ public final class LocalCluster implements AutoCloseable {
    * Starts {@code name} on its attached volume and assigned address. It ends no earlier process.
    */
   public ServerProcess start(MemberName name) throws IOException, InterruptedException {
-    Address address = addresses.getAddress(name);
+    return startAt(name, addresses.getAddress(name), volumes.getVolume(name));
+  }
+
+  /** Like {@link #start(MemberName)}, at any address and on any volume. */
+  public ServerProcess startAt(MemberName name, Address address, Path volume)
+      throws IOException, InterruptedException {
     boolean isProxied =
         getLayout().getGroupsOf(name).getFirst().value() < options.proxiedGroupCount();
     ServerProcess previous = latestProcesses.get(name);
@@ -157,7 +162,7 @@ public final class LocalCluster implements AutoCloseable {
         starter.startProcess(
             config,
             name,
-            volumes.getVolume(name),
+            volume,
             address,
             isProxied ? addresses.getAddressBehindProxy(name, address) : address);
     latestProcesses.put(name, process);

@@ -1,0 +1,117 @@
+package io.rejoindb.cli.operations;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.HookCommand;
+import io.rejoindb.cli.options.ClusterOptions;
+import io.rejoindb.cli.options.PositiveIntegerConverter;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.Quantities;
+import io.rejoindb.controller.core.ControllerSettings;
+import io.rejoindb.controller.host.DecisionLog;
+import io.rejoindb.controller.host.LiveSite;
+import io.rejoindb.controller.host.SchedulerHook;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code rejoindb controller}. */
+@Command(
+    name = "controller",
+    description = {
+      "Replace the members of dead machines, and finish recoveries that wait for fenced ones.",
+      "Runs until it is stopped, and logs each decision. Serving does not depend on it."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ControllerCommand implements Callable<Integer> {
+  private static final Duration MAX_DURATION = Duration.ofDays(365);
+
+  @Spec CommandSpec spec;
+  @Mixin ClusterOptions cluster;
+
+  @Option(
+      names = "--hook",
+      required = true,
+      paramLabel = "COMMAND",
+      description =
+          "A shell command that talks to the scheduler. It gets REJOINDB_ACTION (list, start or retire) in its environment; see docs/controller.md.")
+  String hookCommand;
+
+  @Option(
+      names = "--hook-timeout",
+      paramLabel = "DURATION",
+      description = "After how long a run of the hook is killed (default: 60s).")
+  Duration hookTimeout = Duration.ofSeconds(60);
+
+  @Option(names = "--dry-run", description = "Only log the decisions.")
+  boolean isDryRun;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "DURATION",
+      description = "How often to ask every process for its status (default: 2s).")
+  Duration interval = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--replace-after",
+      paramLabel = "DURATION",
+      description =
+          "For how long a machine must be down before its members are replaced (default: 15m).")
+  Duration replacementDelay = ControllerSettings.DEFAULT.replacementDelay();
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      converter = PositiveIntegerConverter.class,
+      description = "Groups in repair at once, each with one member (default: ${DEFAULT-VALUE}).")
+  int maxRepairCount = ControllerSettings.DEFAULT.maxRepairCount();
+
+  @Option(
+      names = "--max-down",
+      paramLabel = "PERCENT",
+      converter = PositiveIntegerConverter.class,
+      description =
+          "Pause replacements while more of the machines are down, and more than one (default: ${DEFAULT-VALUE}).")
+  int maxDownPercent = ControllerSettings.DEFAULT.maxDownPercent();
+
+  @Option(
+      names = "--keep-names",
+      description =
+          "Never give a replacement a new name. Only for a scheduler whose machines do not start a moved member when they return, such as Kubernetes.")
+  boolean keepsNames;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    checkDuration("--hook-timeout", hookTimeout);
+    checkDuration("--interval", interval);
+    checkDuration("--replace-after", replacementDelay);
+    if (maxDownPercent > 100) {
+      throw new ConfigException("--max-down must be at most 100, but is " + maxDownPercent);
+    }
+    AdminClient client = cluster.openClient();
+    SchedulerHook hook = new SchedulerHook(new HookCommand(hookCommand, hookTimeout));
+    // A missing password or a wrong hook fails now, not at the first failure of a machine.
+    if (!isDryRun) {
+      var _ = client.getConfig().getSecrets().readPassword(AccessRole.ADMINISTRATOR);
+    }
+    var _ = hook.listInventory();
+    DecisionLog log = new DecisionLog(spec.commandLine().getOut()::println);
+    new LiveSite(client, hook, log, isDryRun)
+        .runController(
+            new ControllerSettings(replacementDelay, maxRepairCount, maxDownPercent, keepsNames),
+            interval);
+    return 0;
+  }
+
+  private static void checkDuration(String optionName, Duration value) {
+    if (value.isZero() || value.compareTo(MAX_DURATION) > 0) {
+      throw new ConfigException(
+          "%s must be above 0ms and at most a year, but is %s"
+              .formatted(optionName, Quantities.formatDuration(value)));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.rejoindb.controller.host;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.consensus.status.RequestResult;
+import io.rejoindb.controller.core.Controller;
+import io.rejoindb.controller.core.ControllerSettings;
+import io.rejoindb.controller.core.Decision;
+import io.rejoindb.controller.core.Inventory;
+import io.rejoindb.controller.core.Site;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** The controller's host for a real cluster. */
+public final class LiveSite implements Site {
+  private final AdminClient client;
+  private final SchedulerHook hook;
+  private final DecisionLog log;
+  private final boolean isDryRun;
+  private final Set<Decision.Effect> runningEffects = ConcurrentHashMap.newKeySet();
+
+  public LiveSite(AdminClient client, SchedulerHook hook, DecisionLog log, boolean isDryRun) {
+    this.client = client;
+    this.hook = hook;
+    this.log = log;
+    this.isDryRun = isDryRun;
+  }
+
+  /** Starts a round every {@code interval}, until the thread is interrupted. */
+  public void runController(ControllerSettings settings, Duration interval)
+      throws InterruptedException {
+    log.writeEvent(
+        "STARTED", "site", isDryRun ? "as a dry run: decisions are only logged" : "the controller");
+    Controller controller = new Controller(this, settings);
+    while (true) {
+      long startTime = getTime();
+      log.runLoggingFailure("site", controller::runRound);
+      Thread.sleep(interval.minusNanos(getTime() - startTime));
+    }
+  }
+
+  @Override
+  public long getTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void observeGroups(Consumer<List<GroupView>> callback) {
+    AdminClient current = client.withCurrentLayout();
+    callback.accept(current.collectViews(current.getConfig().getLayout().getGroups()));
+  }
+
+  @Override
+  public void listInventory(Consumer<Inventory> callback) {
+    callback.accept(hook.listInventory());
+  }
+
+  /** Each effect has its own thread, so that a slow hook delays no declaration. */
+  @Override
+  public void executeDecisions(List<Decision> decisions) {
+    for (Decision decision : decisions) {
+      log.writeEvent(decision.kind().name(), decision.subject(), decision.reason());
+      for (Decision.Effect effect : decision.effects()) {
+        if (!isDryRun && runningEffects.add(effect)) {
+          Thread.startVirtualThread(() -> {
+            log.runLoggingFailure(decision.subject(), () -> applyEffect(decision, effect));
+            runningEffects.remove(effect);
+          });
+        }
+      }
+    }
+  }
+
+  private void applyEffect(Decision decision, Decision.Effect effect) {
+    switch (effect) {
+      case Decision.Start start -> hook.startProcess(start);
+      case Decision.Retire retire -> hook.retireName(retire);
+      case Decision.Request request -> {
+        RequestResult result = client.send(request.target(), request.group(), request.action());
+        if (!result.accepted()) {
+          log.writeEvent(
+              "REJECTED",
+              decision.subject(),
+              "by " + request.target().name() + ": " + result.detail());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.rejoindb.simulation.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.run.RunProfile;
+import io.rejoindb.simulation.run.RunResult;
+import io.rejoindb.simulation.run.SeededRun;
+import io.rejoindb.simulation.run.Verdict;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ControllerSimulationTest {
+  private static final int SEED_COUNT = 40;
+
+  @ParameterizedTest
+  @EnumSource
+  void scenarioPasses(ControllerScenario scenario) {
+    for (long seed = 0; seed < 3; seed++) {
+      assertThat(scenario.run(seed, Checkers.Scope.ALL).failure()).as("seed %d", seed).isNull();
+    }
+  }
+
+  @Test
+  void randomFaultsLoseNoWriteAndMostNeedNoOperator() {
+    List<RunResult> results =
+        LongStream.range(0, SEED_COUNT)
+            .parallel()
+            .mapToObj(ControllerSimulationTest::runSeed)
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull());
+    assertThat(results)
+        .filteredOn(result -> result.verdict() == Verdict.CONVERGED)
+        .hasSizeGreaterThan(SEED_COUNT / 2);
+    assertThat(runSeed(0).fingerprint()).isEqualTo(results.getFirst().fingerprint());
+  }
+
+  private static RunResult runSeed(long seed) {
+    return SeededRun.run(seed, RunProfile.CONTROLLER, Trace.Output.NONE, Checkers.Scope.ALL);
+  }
+}
