@@ -89,6 +89,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 ## Operation
 
 - [administration](administration.md): Configuration and the administration commands
+- [controller](controller.md): Repairing dead machines without an operator
 - [process-life-cycle](process-life-cycle.md): Starting and stopping a process
 - [start-conditions](start-conditions.md): Waiting for DNS and files at a start
 - [diagnosis](diagnosis.md): Finding the cause of a slow group

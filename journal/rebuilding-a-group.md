@@ -54,7 +54,7 @@ After its member had been replaced elsewhere, a lost machine booted, caught up a
 | --- | --- |
 | An outdated volume never displaces | A scheduler's process on such a volume would wait for ever beside a zombie, and a returning machine with an empty disk would still evict. |
 | A new name for each replacement | Works today through `replace-member`, but only if the operator chooses it. |
-| **The leader's address file decides between two running processes** | Chosen. It is the one record of the operator's intent. |
+| **The leader's address file decides between two running processes** | Chosen first. It is the one record of the operator's intent. |
 
 It does not help if the leader's file is outdated, or with a template, which gives both processes one address. The old machine also gets the seat while its replacement does not answer. A restarted replacement then takes it back, and a paused one exits.
 A controller should therefore give a replacement a new name.
@@ -63,3 +63,7 @@ The first rule for returning machines also held back a replacement on an empty v
 
 **The rule is withdrawn.** After a partition, a recovery admitted the clone at the listed address, so that the restarted original no longer matched. It then waited for ever instead of exiting, and
 `DuplicateProcessTest` failed. A process that is held back needs a way to learn that it should exit. Commit ca94a129 has the last version, with its scenario and mutant.
+
+**New names are chosen instead.** Any rule in the leader must tell a returning machine from a scheduler's new process beside a zombie, and the two send the same messages. Only the scheduler knows which it meant, and a name records that in the log.
+The [controller](controller.md) and the runbook therefore keep a name only if its machine cannot start it again. The scenario `RETURN_REPLACED_MACHINE` passes with a new name and ends in an eviction with the old one,
+and `ControllerTest` boots the old units on real processes. A same-name replacement by hand is still evicted: `ControllerSimulationTest` has that as an expected failure.

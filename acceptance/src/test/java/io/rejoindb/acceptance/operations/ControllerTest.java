@@ -133,7 +133,7 @@ class ControllerTest {
     return MachineSite.MACHINES.stream()
         .map(Placement.Machine::host)
         .filter(host -> !host.equals(addresses.get(WITNESS).host()))
-        .max(Comparator.comparing(host -> listNamesOn(addresses, host).size()))
+        .max(Comparator.comparingInt(host -> listNamesOn(addresses, host).size()))
         .orElseThrow();
   }
 

@@ -2,8 +2,12 @@ package io.rejoindb.simulation.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.Placement;
 import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.run.RunProfile;
 import io.rejoindb.simulation.run.RunResult;
 import io.rejoindb.simulation.run.SeededRun;
@@ -13,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ControllerSimulationTest {
   private static final int SEED_COUNT = 40;
@@ -39,6 +44,27 @@ class ControllerSimulationTest {
         .filteredOn(result -> result.verdict() == Verdict.CONVERGED)
         .hasSizeGreaterThan(SEED_COUNT / 2);
     assertThat(runSeed(0).fingerprint()).isEqualTo(results.getFirst().fingerprint());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The leader cannot tell it from a new process beside a zombie",
+      withExceptions = Violation.class)
+  void returningMachineDoesNotEvictAReplacementOfTheSameName() {
+    Environment environment = Environment.create(0, Trace.Output.NONE);
+    Machines machines = new Machines(environment, Machines.Kind.SYSTEMD, 1, Checkers.Scope.ALL);
+    Placement.Machine lostMachine = Machines.ALL.get(1);
+    machines.cutPower(lostMachine);
+    machines.moveMember(
+        machines.listAssignedNames(lostMachine).getFirst(),
+        Machines.ALL.get(7),
+        machines.getGroup().cluster().createVolume());
+    assertThat(machines.waitUntilConverged()).isTrue();
+
+    machines.bringUp(lostMachine);
+    environment.loop().runFor(20 * EventLoop.SECOND);
+
+    machines.requireConvergence();
   }
 
   private static RunResult runSeed(long seed) {

@@ -1,0 +1,31 @@
+# The controller
+
+**Problem.** A dead machine left its groups with four voters until a person acted. After a power cut that destroyed 1% of the machines, about 20 of 400 groups waited for `declare-lost` (computed from the output of `placement`).
+
+## Where the decisions run
+
+| Option | Verdict |
+| --- | --- |
+| A fence hook in each replica | 2,000 processes would hold the right to power machines off, and a group cannot place a replacement or see a mass failure. |
+| An elected controller with a replicated record of its declarations | The record would live in a group that may itself wait for a declaration. |
+| **Stateless controllers, with conditions in the hook and in the replicas** | Chosen. Everything is derived from one round of statuses and one inventory. |
+
+The hook has no action that fences. Giving up a disk is a decision of the site, and a `fence` that the controller called after a timeout would let a timeout destroy data.
+
+## Names
+
+| Option | Verdict |
+| --- | --- |
+| The same name always | A machine that boots evicts its replacement. This is the mutant "a replacement keeps its name". |
+| A new name always | A witness has no other name, a StatefulSet cannot skip an ordinal, and a group without a leader cannot give a seat away. |
+| **A new name unless the old machine cannot start the member again** | Chosen |
+
+The lowest free index would need a record of which seat each new process is for. The index modulo the group size says that by itself, so a restarted controller continues a replacement, and two choose the same name.
+
+## Wrong guesses
+
+- The bound seemed to need no rule, since a recovery needs three matching volumes. But a scheduler that restores one of three fenced members from a snapshot supplies the third. The rule counts that member by its machine.
+- With that rule, declarations for two members could still be in transit while the third was fenced and restored under the same DNS name. They now name their recipient's generation.
+- Retiring the old name seemed to be housekeeping. A recovery that lacks a volume waits for every listed name, so a name left on a dead machine blocks the next cold restart.
+- The first random seeds demanded convergence whenever at most two members were fenced. Two kinds of run cannot have it. A fenced machine that returns erased before the recovery takes the hook's confirmation with it.
+  And where an address names no machine, a member with one fenced and one other volume is ambiguous. Both wait for an operator; the simulator counts them.
