@@ -28,8 +28,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** {@code rejoindb controller} with the fake scheduler's hook, under checked load. */
+@Execution(ExecutionMode.CONCURRENT)
 class ControllerTest {
   private static final ClusterLayout LAYOUT = Clusters.createLayout(2, 1);
   private static final GroupId GROUP = new GroupId(0);

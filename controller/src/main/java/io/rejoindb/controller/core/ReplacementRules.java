@@ -88,12 +88,14 @@ final class ReplacementRules {
     return decisions;
   }
 
+  /** A machine whose members have all been replaced no longer counts. */
   private Optional<Decision> findMassFailure(Inventory inventory) {
     long machineCount =
         inventory.getMachines().stream().filter(machine -> !machine.isFenced()).count();
     long downCount =
-        inventory.getMachines().stream()
+        inventory.getAssignments().values().stream()
             .filter(machine -> machine.state() == MachineState.DOWN)
+            .distinct()
             .count();
     return downCount > Math.max(1, machineCount * settings.maxDownPercent() / 100)
         ? Optional.of(

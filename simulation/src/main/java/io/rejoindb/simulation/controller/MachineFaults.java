@@ -2,17 +2,19 @@ package io.rejoindb.simulation.controller;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.controller.core.MachineState;
 import io.rejoindb.simulation.control.Convergence;
+import io.rejoindb.simulation.host.Cluster;
+import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.SimulatedVolume;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
-import io.rejoindb.simulation.scenario.Script;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +81,7 @@ public final class MachineFaults {
     List<SimulatedSite> sites =
         Stream.generate(() -> new SimulatedSite(machines)).limit(random.nextInt(1, 4)).toList();
     sites.forEach(SimulatedSite::restart);
-    scheduleWrites(new Script(machines.getGroup()));
+    scheduleWrites(machines.getGroup().cluster());
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       fencedMemberCount = 0;
       hasReusedMachineEarly = false;
@@ -126,12 +128,14 @@ public final class MachineFaults {
     }
   }
 
-  private void scheduleWrites(Script script) {
+  private void scheduleWrites(Cluster cluster) {
     loop.schedule(
         random.drawLogUniform(20 * MILLISECOND, 500 * MILLISECOND),
         () -> {
-          script.submitWrites();
-          scheduleWrites(script);
+          for (CoreHost core : cluster.listServingCores()) {
+            cluster.submitWrite(core, requireNonNull(core.getSession()), 0);
+          }
+          scheduleWrites(cluster);
         });
   }
 

@@ -1,4 +1,4 @@
-package io.rejoindb.controller.core;
+package io.rejoindb.acceptance.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,12 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.controller.core.Controller;
+import io.rejoindb.controller.core.ControllerSettings;
+import io.rejoindb.controller.core.Decision;
+import io.rejoindb.controller.core.Inventory;
+import io.rejoindb.controller.core.MachineState;
+import io.rejoindb.controller.core.Site;
 import io.rejoindb.controller.model.MachineModel;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,13 +98,14 @@ class ControllerRulesTest implements Site {
 
   @Test
   void massFailurePausesReplacementsAndRestartsTheDelay() {
-    List.of(1, 18, 19).forEach(index -> killMachine(index, MachineState.DOWN));
+    List.of(1, 2, 5, 19).forEach(index -> killMachine(index, MachineState.DOWN));
     runRoundAfter(Duration.ZERO);
 
     assertThat(runRoundAfter(DELAY)).isEmpty();
-    assertThat(decisions).singleElement().asString().contains("3 of 20 machines are down");
+    // A machine without a member, such as one whose members were replaced, does not count.
+    assertThat(decisions).last().asString().contains("3 of 20 machines are down");
 
-    model.setState(MACHINES.get(19), MachineState.UP);
+    model.setState(MACHINES.get(5), MachineState.UP);
     assertThat(runRoundAfter(Duration.ofSeconds(1))).isEmpty();
     assertThat(runRoundAfter(DELAY)).hasSize(2);
   }
