@@ -34,6 +34,7 @@ class ScriptTest extends ServingFixture {
           execution time ¦ while true do pcall(function() while true do end end) end
           execution time ¦ string.find(string.rep('a', 5000), string.rep('a*', 20) .. 'b')
           execution time ¦ redis.call('set', '{t}b', ('x'):rep(2000)) while true do redis.call('lcs', '{t}b', '{t}b', 'len') end
+          execution time ¦ while true do redis.call('incr', KEYS[1]) end
           bytes of memory ¦ pcall(string.rep, 'x', 2^31 - 1)
           bytes of memory ¦ local s = 'x' while true do s = s .. s end
           bytes of memory ¦ local t = {} for i = 1, 1e9 do t[i] = ('x'):rep(1000) end
@@ -56,6 +57,12 @@ class ScriptTest extends ServingFixture {
   void scriptBeyondALimitChangesNothing(String expectedText, String script) {
     assertThat(evaluate(WRITE + script)).startsWith("ERR").contains(expectedText);
     assertThat(client.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  void scriptWritesMoreOftenThanItsSizeSuggests() {
+    assertThat(evaluate("for i = 1, 50000 do " + WRITE + "end return 1")).isEqualTo("1");
+    assertThat(client.call("GET {t}a")).isEqualTo("50000");
   }
 
   @Test

@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles a chunk. An instance parses the statements of one function. */
 public final class Compiler {
-  private static final int MAX_DEPTH = 200;
-
-  /** One level of the parser takes the Java stack of this many levels of {@link Meter}. */
-  private static final int NESTING_PER_LEVEL = 4;
+  /** Half that of the reference implementation: a level takes up to 2 KiB of the Java stack. */
+  private static final int MAX_DEPTH = 100;
 
   private static final Set<String> BLOCK_ENDS = Set.of("end", "else", "elseif", "until", Lexer.END);
 
@@ -65,7 +63,7 @@ public final class Compiler {
     if (depth > MAX_DEPTH) {
       throw lexer.createError("chunk has too many syntax levels");
     }
-    meter.checkNesting(NESTING_PER_LEVEL * depth);
+    meter.checkNesting(2 * depth);
   }
 
   private boolean isAtBlockEnd() {

@@ -158,8 +158,8 @@ final class MessagePackLibrary {
         yield (double) (readInteger(1 << (type - 0xd0)) << unusedBitCount >> unusedBitCount);
       }
       case 0xd9, 0xda, 0xdb -> readString(readInteger(1 << (type - 0xd9)));
-      case 0xdc, 0xdd -> readTable(readInteger(2 << (type - 0xdc)), false, depth + 2);
-      case 0xde, 0xdf -> readTable(readInteger(2 << (type - 0xde)), true, depth + 2);
+      case 0xdc, 0xdd -> readTable(readInteger(2 << (type - 0xdc)), false, depth + 1);
+      case 0xde, 0xdf -> readTable(readInteger(2 << (type - 0xde)), true, depth + 1);
       default -> {
         if (type < 0x80 || type >= 0xe0) {
           yield (double) (byte) type;
@@ -169,7 +169,7 @@ final class MessagePackLibrary {
         }
         yield type >= 0xa0
             ? readString(type & 0x1f)
-            : readTable(type & 0xf, type < 0x90, depth + 2);
+            : readTable(type & 0xf, type < 0x90, depth + 1);
       }
     };
   }

@@ -84,9 +84,9 @@ final class PatternMatcher {
       int first = peekPattern(patternIndex);
       int second = peekPattern(patternIndex + 1);
       if (first == '(') {
-        return openCapture(textIndex, patternIndex, depth + 2);
+        return openCapture(textIndex, patternIndex, depth + 1);
       } else if (first == ')') {
-        return closeCapture(textIndex, patternIndex, depth + 2);
+        return closeCapture(textIndex, patternIndex, depth + 1);
       } else if (first == '$' && second < 0) {
         return textIndex == text.length() ? textIndex : NO_MATCH;
       } else if (first == '%' && second == 'b') {
@@ -103,7 +103,7 @@ final class PatternMatcher {
         int endIndex = findClassEnd(patternIndex);
         int suffix = peekPattern(endIndex);
         if (suffix == '?' || suffix == '*' || suffix == '+' || suffix == '-') {
-          return matchRepetition(textIndex, patternIndex, endIndex, depth + 2);
+          return matchRepetition(textIndex, patternIndex, endIndex, depth + 1);
         }
         textIndex = matchesAt(textIndex, patternIndex, endIndex) ? textIndex + 1 : NO_MATCH;
         patternIndex = endIndex;

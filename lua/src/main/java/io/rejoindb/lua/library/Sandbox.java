@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /** The read-only global variables of scripts. Thread-safe. */
 public final class Sandbox {
   /** {@code os.clock} is derived from the work, so that a run is repeatable. */
-  private static final double SECONDS_PER_WORK_UNIT = 2e-9;
+  private static final double SECONDS_PER_WORK_UNIT = 3e-9;
 
   private final LuaTable globals;
   private final LuaTable stringMetatable;

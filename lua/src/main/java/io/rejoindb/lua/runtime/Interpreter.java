@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Interpreter {
   /** A call from Java code takes the Java stack of this many levels of {@link Meter}. */
-  private static final int NESTING_PER_CALL = 8;
+  private static final int NESTING_PER_CALL = 2;
 
   /** The one that is running. */
   Coroutine coroutine;

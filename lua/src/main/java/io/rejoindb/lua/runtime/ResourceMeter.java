@@ -8,8 +8,8 @@ import io.rejoindb.lua.value.Meter;
  * reserved amount, the reachable values are measured, so that garbage does not count.
  */
 final class ResourceMeter implements Meter {
-  /** Each level takes at most 200 bytes of the Java stack. */
-  private static final int MAX_NESTING = 1024;
+  /** A level takes up to 1 KiB of the Java stack, so a script takes under half of a server's. */
+  private static final int MAX_NESTING = 200;
 
   private static final int REPORTED_WORK_UNITS = 4 << 10;
   private static final long UNRESERVED_BYTES = 256 << 10;

@@ -18,13 +18,13 @@ public interface Meter {
         public void checkNesting(int levelCount) {}
       };
 
-  /** Counts computation. A unit is about 2 ns. */
+  /** Counts computation. A unit is about 3 ns. */
   void countWork(long units);
 
   /** Counts memory that is about to be allocated, and the work of filling it. */
   void countAllocation(long byteCount);
 
-  /** Checks that the Java stack has room for {@code levelCount} levels of a small recursion. */
+  /** Checks that the Java stack has room for {@code levelCount} further levels of a recursion. */
   void checkNesting(int levelCount);
 
   /** Counts a comparison, a copy or a search that the JDK vectorizes. */

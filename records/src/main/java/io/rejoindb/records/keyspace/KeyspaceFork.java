@@ -90,6 +90,11 @@ public final class KeyspaceFork {
     return missedKeyCount;
   }
 
+  /** Returns how many versions the finished fork has used. */
+  public long getUsedVersionCount() {
+    return requireNonNull(writer).getMetadata().countReservationUse(baseVersion);
+  }
+
   /** Returns twice the fork's duration if a key that it saw has expired by then, and else 0. */
   long computeLeadMillis(long loggedClockMillis) {
     return requireNonNull(writer).earliestLiveExpiryTime <= loggedClockMillis
@@ -159,7 +164,7 @@ public final class KeyspaceFork {
     ForkWriter result = requireNonNull(writer);
     KeyspaceMetadata metadata = parent.getMetadata();
     if (hasConflict
-        || result.getMetadata().lastVersion > maxVersion
+        || (result.getMetadata().lastVersion > maxVersion && result.overlay.getOpenBytes() > 0)
         || Math.max(clockMillis, result.getMetadata().clockMillis) > metadata.clockMillis
         || result.earliestLiveExpiryTime <= metadata.clockMillis
         || !parent.getTokens().tryAddWithheldResults(result.getTokens())) {

@@ -53,6 +53,13 @@ final class KeyspaceMetadata {
     lastVersion = baseVersion;
   }
 
+  /** Returns how many versions were allocated since {@link #enterReservation}. */
+  long countReservationUse(long baseVersion) {
+    long skippedCount =
+        lastVersion > lastReservedVersion ? lastSkippedVersion - lastReservedVersion : 0;
+    return lastVersion - baseVersion - skippedCount;
+  }
+
   static KeyspaceMetadata read(RowReader rows) {
     return decode(rows.getValue(RowKeys.METADATA));
   }

@@ -22,10 +22,11 @@ import java.util.Map;
 /** One execution of a script, and its limits. */
 final class ScriptRun implements Host {
   /**
-   * The limit on time, with that of the script's commands; see {@code MeteredRows}. It takes about
-   * two seconds, so a script and its repetition after a conflict end before a gateway's timeout.
+   * The limit on time, with that of the script's commands; see {@code MeteredRows}. It takes one to
+   * two seconds, so a script and its repetition after a conflict end before a router, after five,
+   * takes the connection for broken.
    */
-  private static final long MAX_WORK_BYTES = 1 << 30;
+  private static final long MAX_WORK_BYTES = 512 << 20;
 
   private static final long MAX_MEMORY_BYTES = Math.min(64 << 20, RecordLimits.MAX_HELD_BYTES / 2);
   private static final Sandbox SANDBOX = createSandbox();

@@ -41,6 +41,9 @@ final class LongWrite {
   boolean hasStagedResults;
   int conflictCount;
 
+  /** Those of the last attempt. The size of a script does not tell how much it writes. */
+  long usedVersionCount;
+
   /** How far ahead of the logged clock an attempt runs. It is 0 until a repeat meets an expiry. */
   long leadMillis;
 
@@ -77,7 +80,8 @@ final class LongWrite {
   long estimateVersionCount() {
     long firstCount =
         MIN_VERSION_COUNT + request.getSizeBytes() / RequestDecoder.ARGUMENT_OVERHEAD_BYTES;
-    return Math.min(firstCount << (2 * conflictCount), MAX_VERSION_COUNT);
+    return Math.min(
+        Math.max(firstCount << (2 * conflictCount), 2 * usedVersionCount), MAX_VERSION_COUNT);
   }
 
   /** Returns {@code time}, with a lower bound of at most the time at which the attempt ran. */

@@ -185,6 +185,7 @@ final class LongWriteRunner {
         }
         endAttempt(write);
         write.conflictCount++;
+        write.usedVersionCount = fork.getUsedVersionCount();
         scheduler.resumeQueue(queue);
         return false;
       }
