@@ -58,15 +58,15 @@ The argument under "What remained" omits a fourth action: to make the library fa
 
 A mock server gave each reply to the second or third command of a cluster pipeline, with RESP2 and RESP3:
 
-| Reply | redis-py 7.4 and 8.1, blocking and asyncio | 8.1 with hiredis 3.4, asyncio | 8.1 with hiredis, blocking |
+| Reply | redis-py 8.1, blocking and asyncio | 8.1 with hiredis 3.4, asyncio | 8.1 with hiredis, blocking |
 | --- | --- | --- | --- |
 | An invalid type byte | Fails | Fails | **Resends every command** |
 | **A map whose key is an array, then an invalid byte** | Fails | Fails | Fails |
 
-The blocking pipeline reads on after any `RedisError`, and then takes the closed connection for a reason to resend. The unhashable key raises `TypeError` instead. That type is the price.
+The blocking pipeline reads on after any `RedisError`, and then takes the closed connection for a reason to resend. The unhashable key raises `TypeError` instead. That type is the price. A first form put the invalid byte behind a complete pair, which also raised `TypeError` without hiredis.
 The server leaves the connection open, because a reset would reach a client that is still sending as a connection error.
 
-To fail fewer calls, the abort starts at the first pause. ioredis reconnects at once. redis-py gets a well-formed, unsolicited error: its blocking pool discards a connection with unread input, and for any other client it is the true reply to the next write.
+To fail fewer calls, the abort starts at the first pause. ioredis reconnects at once. redis-py gets a well-formed, unsolicited error: its blocking pool discards a connection with unread input, and for any other client it is the true reply to the next write. With RESP3 the pool keeps the connection, so that error only failed a further call, and is omitted.
 
 **Cost.** An ioredis connection that never pauses fails its calls in flight when a redirected slot returns. In a rebalance that also happens at the target, to which the library sends a whole range after one `MOVED`.
 

@@ -271,6 +271,16 @@ class PipelineOrderTest extends FrontendTestBase {
   }
 
   @Test
+  void refusalOfRedisPyWithResp3AbortsOnlyALaterWrite() throws IOException {
+    refuseWritesAndBecomeLeader(List.of("HELLO 3", REDIS_PY_HANDSHAKE), "INCR b");
+
+    assertThat(client.call("GET b")).isEqualTo("nil");
+    client.send("INCR b");
+
+    assertAbortedWithoutWrites();
+  }
+
+  @Test
   void refusalWithinATransactionOfRedisPyAbortsOnlyALaterWrite() throws IOException {
     startLeader();
     client.callAll(REDIS_PY_HANDSHAKE, "WATCH b");

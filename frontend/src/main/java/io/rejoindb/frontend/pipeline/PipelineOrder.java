@@ -10,6 +10,7 @@ import io.rejoindb.frontend.library.RefusalEnd;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespVersion;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -291,7 +292,10 @@ public final class PipelineOrder {
     }
     if (getRefusalEnd() == RefusalEnd.PROTOCOL_ABORT) {
       abort.sendMalformedReply();
-    } else if (getRefusalEnd() == RefusalEnd.NEXT_CALL && hasReportedRefusal) {
+    } else if (getRefusalEnd() == RefusalEnd.NEXT_CALL
+        && hasReportedRefusal
+        && connection.getSession().getVersion() == RespVersion.RESP2) {
+      // With RESP3, redis-py takes unread input for a push message, and keeps the connection.
       abort.sendUnsolicitedError();
     }
   }

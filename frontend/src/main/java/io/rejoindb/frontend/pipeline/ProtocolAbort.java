@@ -21,11 +21,11 @@ final class ProtocolAbort {
       Reply.error("NOTAPPLIED an earlier write of this connection was not confirmed");
 
   /**
-   * A map with an array as its first key, and an invalid second key. After the second alone, a
-   * blocking redis-py pipeline with hiredis would be resent, with its executed writes.
+   * A map with an array as its key, and an invalid value. After an invalid reply alone, a blocking
+   * redis-py pipeline with hiredis would be resent, with its executed writes.
    */
   private static final Reply.PreEncoded MALFORMED_REPLY =
-      wrapBytes("%2\r\n*0\r\n:0\r\nNOTAPPLIED\r\n".getBytes(US_ASCII));
+      wrapBytes("%1\r\n*0\r\nNOTAPPLIED\r\n".getBytes(US_ASCII));
 
   private static final Reply NO_REPLY = wrapBytes(new byte[0]);
 
