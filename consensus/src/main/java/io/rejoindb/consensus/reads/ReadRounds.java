@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.reads;
 
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
@@ -29,7 +30,7 @@ public final class ReadRounds {
   private record PendingRound(long round, long startTime, List<PendingRead> reads) {}
 
   private static final Comparator<Progress> QUICKEST_FIRST =
-      Comparator.comparing(Progress::isWitness)
+      Comparator.comparing(Progress::isWitness).thenComparing(Progress::isDeferred)
           .thenComparingLong(progress -> -progress.getConfirmedReadRound());
 
   private final Timers timers;
@@ -39,8 +40,13 @@ public final class ReadRounds {
   private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
   private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
+  private final ReplicatedLog log;
+  private long lastStartTime = Timers.MIN_TIME;
+  private LogIndex lastSeenIndex = LogIndex.ZERO;
+  private final long interval = Long.parseLong(System.getenv().getOrDefault("X_PACE", "0")) * 1000;
 
-  public ReadRounds(Timers timers, ProgressTable followers) {
+  public ReadRounds(Timers timers, ReplicatedLog log, ProgressTable followers) {
+    this.log = log;
     this.timers = timers;
     this.timing = timers.getTiming();
     this.followers = followers;
@@ -52,11 +58,14 @@ public final class ReadRounds {
   }
 
   public void flush() {
+    boolean isAppendDue = !log.getLastIndex().equals(lastSeenIndex);
+    lastSeenIndex = log.getLastIndex();
     if (pendingRounds.isEmpty() && waitingReads.isEmpty()) {
       return;
     }
     confirmRounds();
-    if (!waitingReads.isEmpty() && isNextRoundDue()) {
+    if (!waitingReads.isEmpty() && (interval > 0 && isAppendDue || (isNextRoundDue() && hasIntervalElapsed()))) {
+      lastStartTime = timers.now();
       pendingRounds.addLast(new PendingRound(++startedRound, timers.now(), waitingReads));
       waitingReads = new ArrayList<>();
       requestLatestRound(0);
@@ -99,6 +108,14 @@ public final class ReadRounds {
         || (!timers.isCpuSaturated()
             && timers.now() - pendingRounds.getLast().startTime()
                 >= majorityLatency.getLatency() - timing.hedgeDelay());
+  }
+
+  private boolean hasIntervalElapsed() {
+    if (timers.isDue(lastStartTime + interval)) {
+      return true;
+    }
+    timers.schedulePass(lastStartTime + interval);
+    return false;
   }
 
   private void hedgeRound(PendingRound oldest) {

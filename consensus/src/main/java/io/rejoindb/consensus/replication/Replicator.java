@@ -197,7 +197,9 @@ public final class Replicator {
     LogIndex sentIndex = log.getLastIndex();
     for (Progress progress : followers.getAll()) {
       if (!progress.isWitness()) {
-        replicateTo(progress);
+        if (!progress.isDeferred() || progress.isMessageDue()) {
+ replicateTo(progress);
+}
         if (!progress.isProbing() && progress.isAlive()) {
           sentIndex = sentIndex.min(progress.getNextIndex().previous());
         }
