@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.leader;
 
-import io.rejoindb.consensus.replication.SpareVoter;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
 import io.rejoindb.consensus.message.Message;
@@ -42,7 +41,6 @@ public final class Leader {
   private final CommitThrottle throttle;
   private final MembershipPlanner planner;
   private final ReadRounds reads;
-  private final SpareVoter spareVoter;
   private final Handover handover;
   private final ClockQuorum clockQuorum;
   private final StalledQuorum stalledQuorum;
@@ -72,8 +70,7 @@ public final class Leader {
     this.witnessReplicator = witnessReplicator;
     this.throttle = new CommitThrottle(timers, followers);
     this.planner = planner;
-    this.reads = new ReadRounds(timers, log, followers);
-    this.spareVoter = new SpareVoter(timers, log, followers);
+    this.reads = new ReadRounds(timers, followers);
     this.handover = handover;
     this.clockQuorum = clockQuorum;
     this.stalledQuorum = new StalledQuorum(state, timers, log, followers);
@@ -156,7 +153,6 @@ public final class Leader {
     }
     replicator.tick();
     handover.tick();
-    spareVoter.tick(handover.getSelector().findStandby());
     String handoverReason = findHandoverReason();
     if (handoverReason != null && handover.isRetryDue()) {
       handover.start(null, handoverReason);
@@ -226,7 +222,6 @@ public final class Leader {
     clockQuorum.flush();
     reads.flush();
     witnessReplicator.flush();
-    spareVoter.flush(Math.max(timers.getTiming().hedgeDelay(), 2 * witnessReplicator.getMajorityLatency()));
     Progress standby = handover.getSelector().findStandby();
     if (standby != null) {
       replicator.requestStandbyHeartbeat(standby);

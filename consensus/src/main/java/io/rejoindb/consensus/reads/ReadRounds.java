@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.reads;
 
-import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
@@ -30,7 +29,7 @@ public final class ReadRounds {
   private record PendingRound(long round, long startTime, List<PendingRead> reads) {}
 
   private static final Comparator<Progress> QUICKEST_FIRST =
-      Comparator.comparing(Progress::isWitness).thenComparing(Progress::isDeferred)
+      Comparator.comparing(Progress::isWitness)
           .thenComparingLong(progress -> -progress.getConfirmedReadRound());
 
   private final Timers timers;
@@ -40,13 +39,8 @@ public final class ReadRounds {
   private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
   private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
-  private final ReplicatedLog log;
-  private long lastStartTime = Timers.MIN_TIME;
-  private LogIndex lastSeenIndex = LogIndex.ZERO;
-  private final long interval = Long.parseLong(System.getenv().getOrDefault("X_PACE", "0")) * 1000;
 
-  public ReadRounds(Timers timers, ReplicatedLog log, ProgressTable followers) {
-    this.log = log;
+  public ReadRounds(Timers timers, ProgressTable followers) {
     this.timers = timers;
     this.timing = timers.getTiming();
     this.followers = followers;
@@ -58,14 +52,11 @@ public final class ReadRounds {
   }
 
   public void flush() {
-    boolean isAppendDue = !log.getLastIndex().equals(lastSeenIndex);
-    lastSeenIndex = log.getLastIndex();
     if (pendingRounds.isEmpty() && waitingReads.isEmpty()) {
       return;
     }
     confirmRounds();
-    if (!waitingReads.isEmpty() && (interval > 0 && isAppendDue || (isNextRoundDue() && hasIntervalElapsed()))) {
-      lastStartTime = timers.now();
+    if (!waitingReads.isEmpty() && isNextRoundDue()) {
       pendingRounds.addLast(new PendingRound(++startedRound, timers.now(), waitingReads));
       waitingReads = new ArrayList<>();
       requestLatestRound(0);
@@ -108,14 +99,6 @@ public final class ReadRounds {
         || (!timers.isCpuSaturated()
             && timers.now() - pendingRounds.getLast().startTime()
                 >= majorityLatency.getLatency() - timing.hedgeDelay());
-  }
-
-  private boolean hasIntervalElapsed() {
-    if (timers.isDue(lastStartTime + interval)) {
-      return true;
-    }
-    timers.schedulePass(lastStartTime + interval);
-    return false;
   }
 
   private void hedgeRound(PendingRound oldest) {

@@ -52,7 +52,6 @@ public final class Progress {
 
   private boolean needsSnapshot;
   private boolean reading;
-  private boolean deferred;
   private boolean messageDue = true;
   private LogIndex catchUpTarget = LogIndex.ZERO;
   private long catchUpStartTime = Timers.MIN_TIME;
@@ -183,19 +182,6 @@ public final class Progress {
 
   void setReading(boolean readPending) {
     reading = readPending;
-  }
-
-  /** Returns whether it is the {@link SpareVoter}. */
-  public boolean isDeferred() {
-    return deferred;
-  }
-
-  void setDeferred(boolean isDeferred) {
-    deferred = isDeferred;
-  }
-
-  boolean isMessageDue() {
-    return messageDue;
   }
 
   boolean takeMessageDue() {

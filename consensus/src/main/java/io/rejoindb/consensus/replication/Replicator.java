@@ -197,9 +197,7 @@ public final class Replicator {
     LogIndex sentIndex = log.getLastIndex();
     for (Progress progress : followers.getAll()) {
       if (!progress.isWitness()) {
-        if (!progress.isDeferred() || progress.isMessageDue()) {
- replicateTo(progress);
-}
+        replicateTo(progress);
         if (!progress.isProbing() && progress.isAlive()) {
           sentIndex = sentIndex.min(progress.getNextIndex().previous());
         }

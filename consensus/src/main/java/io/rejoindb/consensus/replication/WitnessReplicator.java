@@ -29,7 +29,6 @@ public final class WitnessReplicator {
   private LogIndex promptlySentIndex = LogIndex.ZERO;
   private LogIndex awaitedIndex = LogIndex.ZERO;
   private long awaitedSinceTime;
-  private final boolean isEager = System.getenv("X_EAGER") != null;
 
   public WitnessReplicator(
       ReplicaState state,
@@ -44,11 +43,6 @@ public final class WitnessReplicator {
     this.log = log;
     this.followers = followers;
     this.majorityLatency = new MajorityLatency(timing.hedgeDelay(), timing.heartbeatInterval());
-  }
-
-  /** Returns how long a majority of the data seats usually takes to acknowledge an entry. */
-  public long getMajorityLatency() {
-    return majorityLatency.getLatency();
   }
 
   public void flush() {
@@ -75,9 +69,6 @@ public final class WitnessReplicator {
     if (log.getCommitIndex().isAtLeast(awaitedIndex)) {
       awaitedIndex = heldIndex;
       awaitedSinceTime = timers.now();
-    }
-    if (isEager && Quorum.countSpareVoters(membership, seat -> !seat.isWitness() && followers.canAcknowledge(seat)) <= 0) {
-      return true;
     }
     // The witness needs about as long as the majority did, so asking it earlier gains little.
     long hedgeDelay = Math.max(timing.hedgeDelay(), majorityLatency.getLatency());
