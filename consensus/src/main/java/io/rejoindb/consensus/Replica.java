@@ -103,6 +103,11 @@ public final class Replica {
     router.onMessage(sender, envelope);
   }
 
+  /** Bytes of an incomplete message have arrived from the process of {@code sender}. */
+  public void onPartialMessage(Peer sender) {
+    router.onPartialMessage(sender);
+  }
+
   /** The foreign volume has been verified, or with null, its offer is withdrawn. */
   public void setVolumeOffer(@Nullable VolumeOffer offer) {
     member.announcer.setOffer(offer);

@@ -17,6 +17,7 @@ import static io.rejoindb.consensus.codec.ValueCodec.writePeer;
 import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
 import static io.rejoindb.consensus.codec.ValueCodec.writeTerm;
 
+import io.rejoindb.consensus.message.Message.LogOffer;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.message.Message.Announcement;
@@ -60,7 +61,8 @@ public final class MessageCodec {
     PING,
     PONG,
     LOG_REQUEST,
-    LOG_RESPONSE
+    LOG_RESPONSE,
+    LOG_OFFER
   }
 
   private static final Type[] TYPES = Type.values();
@@ -87,6 +89,7 @@ public final class MessageCodec {
           LogRequest _,
           LogResponse _ ->
           PeerProtocol.V3;
+      case LogOffer _ -> PeerProtocol.V4;
     };
   }
 
@@ -196,6 +199,11 @@ public final class MessageCodec {
         writePeer(out, offer.source());
         writePosition(out, offer.base());
       }
+      case LogOffer offer -> {
+        out.writeEnum(Type.LOG_OFFER);
+        writePeer(out, offer.source());
+        writeIndex(out, offer.lastIndex());
+      }
       case Prepare prepare -> {
         out.writeEnum(Type.PREPARE);
         writeGenerationId(out, prepare.generation());
@@ -261,6 +269,7 @@ public final class MessageCodec {
       case VOTE_RESPONSE -> new VoteResponse(in.readBoolean(), readTerm(in), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow();
       case SNAPSHOT_OFFER -> new SnapshotOffer(readPeer(in), readPosition(in));
+      case LOG_OFFER -> new LogOffer(readPeer(in), readIndex(in));
       case PREPARE -> new Prepare(readGenerationId(in), readPosition(in));
       case PROMISE -> new Promise(readReport(in));
       case PING -> new Ping(in.readLong(), in.readLong(), readLatencies(in));

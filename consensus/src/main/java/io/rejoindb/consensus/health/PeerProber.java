@@ -74,6 +74,14 @@ public final class PeerProber {
     }
   }
 
+  /** Takes no sample of a round trip that waits for a large entry, as it would under any leader. */
+  public void discardPendingPing(Peer peer) {
+    Link link = links.get(peer);
+    if (link != null) {
+      link.pongPending = false;
+    }
+  }
+
   /** Sends {@code own} to the peer whose turn it is. An unanswered ping counts with its age. */
   void sendPing(Latencies own) {
     List<Peer> voters = peers.getConnectedPeers().stream().filter(this::isMeasurable).toList();

@@ -177,6 +177,11 @@ public final class Leadership {
     }
   }
 
+  public boolean isSendingLargeEntry(Peer peer) {
+    Progress progress = leader == null ? null : leader.getFollowers().findProgress(peer);
+    return progress != null && progress.isReceivingLargeEntry();
+  }
+
   public RequestResult transferLeadership(@Nullable MemberName target) {
     if (leader == null) {
       return rejectAsFollower();

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.replication.LogCopier;
 import io.rejoindb.consensus.bootstrap.PlanActivation;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
@@ -65,6 +66,7 @@ public final class DataMember implements MemberBehavior {
   private final Timers timers;
   private final AdmissionState admissionState;
   private final Follower follower;
+  private final LogCopier logCopier;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
   private final PeerProber prober;
@@ -114,6 +116,7 @@ public final class DataMember implements MemberBehavior {
             log,
             clock,
             new LeaderLink(state, timers, shared.messenger(), log, clock::createSample));
+    logCopier = new LogCopier(state, timers, shared.messenger(), log, follower);
     imageFetcher =
         new ImageFetcher(
             state,
@@ -201,8 +204,12 @@ public final class DataMember implements MemberBehavior {
   public void onMessage(Peer sender, Envelope envelope) {
     switch (envelope.message()) {
       case Message.Append append -> follower.onAppend(sender, envelope.term(), append);
-      case Message.AppendResponse response ->
-          leadership.onAppendResponse(sender, envelope, response);
+      case Message.AppendResponse response -> {
+        if (leadership.isSendingLargeEntry(sender)) {
+          prober.discardPendingPing(sender);
+        }
+        leadership.onAppendResponse(sender, envelope, response);
+      }
       case Message.VoteResponse response -> campaign.onVoteResponse(sender, envelope, response);
       case Message.TimeoutNow _ -> campaign.onTimeoutNow(envelope.term());
       case Message.SnapshotOffer offer -> imageFetcher.onSnapshotOffer(sender, offer);
@@ -210,9 +217,19 @@ public final class DataMember implements MemberBehavior {
       case Message.Ping ping -> prober.onPing(sender, ping);
       case Message.Pong pong -> prober.onPong(sender, pong);
       case Message.LogRequest request -> peerLogs.onRequest(sender, request);
-      case Message.LogResponse response -> peerLogs.onResponse(sender, response);
+      case Message.LogOffer offer -> logCopier.onOffer(sender, envelope.term(), offer);
+      case Message.LogResponse response -> {
+        peerLogs.onResponse(sender, response);
+        logCopier.onResponse(sender, envelope.term(), response);
+      }
       default -> {}
     }
+  }
+
+  @Override
+  public void onPartialMessage(Peer sender) {
+    follower.onPartialMessage(sender);
+    prober.discardPendingPing(sender);
   }
 
   @Override
@@ -280,6 +297,7 @@ public final class DataMember implements MemberBehavior {
   @Override
   public void flush() {
     follower.flush();
+    logCopier.flush();
     LogIndex sentIndex = leadership.flush();
     // No request waits for a follower's state machine, and each tick submits the remainder.
     if (leadership.isLeading()) {

@@ -11,6 +11,8 @@ public interface MemberBehavior {
   /** Handles a replication or recovery message of this history. */
   default void onMessage(Peer sender, Envelope envelope) {}
 
+  default void onPartialMessage(Peer sender) {}
+
   default void onReport(Peer sender, Report report) {}
 
   default void onVoteGranted(Peer candidate, Message.VoteRequest request) {}

@@ -80,6 +80,16 @@ public final class MessageRouter {
     }
   }
 
+  public void onPartialMessage(Peer sender) {
+    if (!state.isStopped()
+        && peers.recordContact(sender)
+        && sender.equals(leaderContact.findLeader())
+        && !member.stallBarrier.isActive()
+        && state.findDivergence() == null) {
+      member.behavior.onPartialMessage(sender);
+    }
+  }
+
   private void routeMessage(Peer sender, Envelope envelope) {
     if (state.findDivergence() != null) {
       return;

@@ -105,6 +105,12 @@ public sealed interface Message {
   record SnapshotOffer(Peer source, LogPosition base) implements Message {}
 
   /**
+   * Tells a process to fetch the entries up to {@code lastIndex} from {@code source}, which has
+   * acknowledged them to the sender in this term and knows that they are committed.
+   */
+  record LogOffer(Peer source, LogIndex lastIndex) implements Message {}
+
+  /**
    * A recovery's request to the process with {@code generation} for a promise in the sender's term.
    */
   record Prepare(GenerationId generation, LogPosition lastPosition) implements Message {}

@@ -10,8 +10,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Delays commits while a follower outside the quickest quorum lags by more than {@code
- * maxLagByteCount}, or a learner catches up. The host bounds its uncommitted proposals, so that
+ * Delays commits while a voter outside the quickest quorum lags by more than {@code
+ * maxLagByteCount}, but never for a process that catches up to become one. The host bounds its uncommitted proposals, so that
  * slows its clients.
  *
  * <p>The log is accounted in ranges of consecutive entries, and only the last entry of a range is
@@ -80,10 +80,8 @@ public final class CommitThrottle {
         && !progress.isWitness();
   }
 
-  /** A process that does not vote yet must come close enough to be admitted and promoted. */
   private boolean exceedsMaxLag(Progress progress) {
-    return minMatchIndex.isAfter(progress.getMatchIndex())
-        || (followers.getRole(progress) != Role.VOTER && !progress.isCaughtUp());
+    return minMatchIndex.isAfter(progress.getMatchIndex()) && followers.getRole(progress) == Role.VOTER;
   }
 
   private void recordCommit(EntryRange range) {

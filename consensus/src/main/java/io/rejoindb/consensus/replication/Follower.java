@@ -44,12 +44,33 @@ public final class Follower {
     if (log.isInstalling()) {
       return;
     }
-    LogPosition previous = append.previous();
-    if (!log.hasStore()) {
+    if (log.hasStore()) {
+      appendEntries(append);
+    } else {
       // This hint makes the leader offer a snapshot.
-      link.sendResponse(LogIndex.ZERO, new Message.Mismatch(previous.index(), LogPosition.ZERO));
-      return;
+      link.sendResponse(
+          LogIndex.ZERO, new Message.Mismatch(append.previous().index(), LogPosition.ZERO));
     }
+  }
+
+  /** Heartbeats are queued behind a large message, so its bytes stand in for them. */
+  public void onPartialMessage(Peer sender) {
+    if (isFollowing(sender)) {
+      link.recordContact(sender);
+    }
+  }
+
+  boolean isFollowing(Peer peer) {
+    return link.isLeader(peer);
+  }
+
+  LogIndex getVerifiedIndex() {
+    return verifiedIndex;
+  }
+
+  /** Takes entries that are in the log of the current term's leader. */
+  void appendEntries(Message.Append append) {
+    LogPosition previous = append.previous();
     if (!log.contains(previous)) {
       if (!isCommittedConflict(previous, append)) {
         LogPosition hint =

@@ -65,13 +65,22 @@ public final class LeaderLink {
       return false;
     }
     leader = sender;
-    state.followLeader(sender);
+    recordContact(sender);
+    responseDue |= round > readRound;
+    readRound = Math.max(readRound, round);
+    return true;
+  }
+
+  boolean isLeader(Peer peer) {
+    return peer.equals(leader);
+  }
+
+  void recordContact(Peer currentLeader) {
+    state.followLeader(currentLeader);
     long now = timers.now();
     unansweredSinceTime = Math.min(unansweredSinceTime, now);
     // Entries are acknowledged only after their sync, and heartbeats may be queued behind them.
-    responseDue |= round > readRound || now - unansweredSinceTime >= timing.heartbeatInterval();
-    readRound = Math.max(readRound, round);
-    return true;
+    responseDue |= now - unansweredSinceTime >= timing.heartbeatInterval();
   }
 
   void requestResponse() {

@@ -23,6 +23,9 @@ public final class Progress {
   private static final int MAX_IN_FLIGHT_BYTE_COUNT = 8 << 20;
   private static final int MAX_IN_FLIGHT_APPEND_COUNT = 512;
 
+  /** Only a single entry makes an append this large. */
+  private static final int LARGE_APPEND_BYTE_COUNT = 1 << 20;
+
   private record InFlightAppend(LogIndex lastIndex, long byteCount) {}
 
   private final Timers timers;
@@ -30,6 +33,7 @@ public final class Progress {
   private final Peer peer;
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private final LagCredit lagCredit;
+  private final CopyDelegation delegation;
   private final FollowerClock clock = new FollowerClock();
   private Report report;
 
@@ -63,6 +67,7 @@ public final class Progress {
     this.peer = peer;
     this.report = report;
     this.lagCredit = new LagCredit(timers, timing);
+    this.delegation = new CopyDelegation(timers);
     this.nextIndex = lastIndex.next();
     this.lastResponseTime = timers.now();
     startCatchUpRound(lastIndex);
@@ -131,6 +136,11 @@ public final class Progress {
     return isWitness() || (caughtUp && !timers.isDue(catchUpStartTime + timing.electionTimeout()));
   }
 
+  public boolean isReceivingLargeEntry() {
+    return !inFlightAppends.isEmpty()
+        && inFlightAppends.getFirst().byteCount() > LARGE_APPEND_BYTE_COUNT;
+  }
+
   public boolean wasSent(LogIndex index) {
     return !probing && nextIndex.isAfter(index);
   }
@@ -154,6 +164,10 @@ public final class Progress {
 
   LagCredit getLagCredit() {
     return lagCredit;
+  }
+
+  CopyDelegation getDelegation() {
+    return delegation;
   }
 
   LogIndex getNextIndex() {
@@ -193,6 +207,7 @@ public final class Progress {
   boolean canSendEntries() {
     return !probing
         && !reading
+        && !delegation.checkCopy(matchIndex)
         && inFlightByteCount < MAX_IN_FLIGHT_BYTE_COUNT
         && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT;
   }

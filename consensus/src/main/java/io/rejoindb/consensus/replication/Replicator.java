@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.replication;
 
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
@@ -138,14 +139,7 @@ public final class Replicator {
    * {@code offers} name the sources in round-robin order.
    */
   private Peer chooseSnapshotSource(@Nullable MemberName previousSource, Offers offers) {
-    List<Progress> sources =
-        followers.listResponsiveVoters().stream()
-            .filter(voter ->
-                !voter.isWitness()
-                    && voter.isCaughtUp()
-                    && !isDegraded.test(voter.getPeer())
-                    && voter.getCommitIndex().isAtLeast(log.getBase().index()))
-            .toList();
+    List<Progress> sources = listSources();
     long rotationDelay = SOURCE_ROTATION_ELECTION_TIMEOUTS * timing.electionTimeout();
     if (!sources.isEmpty() && timers.now() - offers.startTime > rotationDelay) {
       return sources.get(Math.floorMod(offers.offerCount, sources.size())).getPeer();
@@ -224,15 +218,35 @@ public final class Replicator {
     while (progress.canSendEntries() && log.getLastIndex().isAtLeast(progress.getNextIndex())) {
       List<LogEntry> entries =
           log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), maxAppendByteCount);
-      if (entries.isEmpty()) {
-        readEntriesFor(progress);
-      } else {
+      if (!entries.isEmpty()) {
+        progress.getDelegation().recordCachedRead();
         sendAppend(progress, entries);
+      } else if (progress.getDelegation().isOfferDue() && followers.getRole(progress) != Role.VOTER) {
+        offerLog(progress);
+      } else {
+        readEntriesFor(progress);
       }
     }
     if (progress.takeMessageDue()) {
       sendAppend(progress, List.of());
     }
+  }
+
+  private void offerLog(Progress receiver) {
+    Message.LogOffer offer = receiver.getDelegation().startCopy(receiver, listSources());
+    if (offer != null) {
+      messenger.send(receiver.getPeer(), offer);
+    }
+  }
+
+  private List<Progress> listSources() {
+    return followers.listResponsiveVoters().stream()
+        .filter(voter ->
+            !voter.isWitness()
+                && voter.isCaughtUp()
+                && !isDegraded.test(voter.getPeer())
+                && voter.getCommitIndex().isAtLeast(log.getBase().index()))
+        .toList();
   }
 
   private void readEntriesFor(Progress progress) {
@@ -241,7 +255,7 @@ public final class Replicator {
     log.readEntries(
         firstIndex,
         log.getLastIndex(),
-        MAX_READ_BYTE_COUNT,
+        Math.clamp(timing.maxLagByteCount() / MIN_APPENDS_PER_MAX_LAG, 1, MAX_READ_BYTE_COUNT),
         entries -> {
           progress.setReading(false);
           boolean stillDue =
@@ -264,6 +278,7 @@ public final class Replicator {
       byteCount += entries.get(endIndex - 1).estimateByteCount();
       if (byteCount >= maxAppendByteCount || endIndex == entries.size()) {
         sendAppend(progress, entries.subList(startIndex, endIndex));
+        progress.getDelegation().recordOwnRead(byteCount);
         startIndex = endIndex;
         byteCount = 0;
       }

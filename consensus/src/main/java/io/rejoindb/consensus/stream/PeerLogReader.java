@@ -26,8 +26,10 @@ import org.jspecify.annotations.Nullable;
  * rebuilt from a snapshot has a shorter log than they have.
  */
 public final class PeerLogReader {
-  /** A response shares its connection with the acknowledgements of writes. */
-  private static final int MAX_RESPONSE_BYTE_COUNT = 256 << 10;
+  /** A response to a leader shares its connection with the acknowledgements of writes. */
+  private static final int MAX_REQUEST_BYTE_COUNT = 256 << 10;
+
+  private static final int MAX_RESPONSE_BYTE_COUNT = 4 << 20;
 
   private final ReplicaState state;
   private final Timers timers;
@@ -65,7 +67,7 @@ public final class PeerLogReader {
         new ArrayDeque<>(peers.getConnectedPeers().stream().filter(this::hasLog).toList());
     hasTimedOut = false;
     sendRequest(
-        new PendingRead(new Message.LogRequest(after, maxByteCount), sources, onRead, onFailure));
+        new PendingRead(new Message.LogRequest(after, Math.min(maxByteCount, MAX_REQUEST_BYTE_COUNT)), sources, onRead, onFailure));
   }
 
   /** A replaced member would not respond, since it learns of no commit. */

@@ -124,6 +124,11 @@ final class CoreDriver implements PeerListener {
     runEvent(core -> core.onMessage(sender, envelope));
   }
 
+  @Override
+  public void onPartialMessage(Peer sender) {
+    runEvent(core -> core.onPartialMessage(sender));
+  }
+
   private void endPass() {
     inPass = false;
     if (replica == null) {

@@ -428,6 +428,7 @@ public final class ConsensusNetwork {
   private final class FrameHandler extends ChannelInboundHandlerAdapter {
     private final Link link;
     private final DeliveryMonitor monitor;
+    private boolean hasReadFrame;
 
     FrameHandler(Link link, DeliveryMonitor monitor) {
       this.link = link;
@@ -443,6 +444,7 @@ public final class ConsensusNetwork {
       } finally {
         input.release();
       }
+      hasReadFrame = true;
       if (link.isConnected()) {
         monitor.recordReadFrame(frame instanceof Frame.Pong);
         handleFrame(link, context.channel(), frame);
@@ -453,6 +455,10 @@ public final class ConsensusNetwork {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       monitor.recordReadBytes();
+      if (!hasReadFrame && context.channel().isActive()) {
+        List.copyOf(endpoints.values()).forEach(endpoint -> endpoint.reportPartialFrame(link));
+      }
+      hasReadFrame = false;
     }
 
     @Override

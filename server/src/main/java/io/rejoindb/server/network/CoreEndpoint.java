@@ -109,6 +109,14 @@ public final class CoreEndpoint implements Network {
     }
   }
 
+  void reportPartialFrame(Link link) {
+    for (HostedCore remoteCore : link.getCores()) {
+      if (findLink(remoteCore.peer()) == link) {
+        listener.onPartialMessage(remoteCore.peer());
+      }
+    }
+  }
+
   void clearRoutes() {
     routes.clear();
   }

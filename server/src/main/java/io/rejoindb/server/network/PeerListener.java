@@ -20,5 +20,7 @@ public interface PeerListener {
     return false;
   }
 
+  default void onPartialMessage(Peer sender) {}
+
   void onMessage(Peer sender, Envelope envelope);
 }

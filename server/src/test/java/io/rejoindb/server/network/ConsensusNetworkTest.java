@@ -270,6 +270,22 @@ class ConsensusNetworkTest {
   }
 
   @Test
+  void reportsTheBytesOfALargeMessageBeforeItIsComplete() throws Exception {
+    TestCore sender = new Host("t-0-0").attachCore(0);
+    TestCore receiver = new Host("t-0-1").attachCore(0);
+    connectCores(sender, receiver);
+    DataEntry entry =
+        new DataEntry(new LogPosition(new Term(1), new LogIndex(1)), new byte[16 << 20]);
+
+    sender.send(
+        receiver.peer,
+        createEnvelope(
+            new Message.Append(LogPosition.ZERO, List.of(entry), LogIndex.ZERO, 0, null)));
+
+    await().atMost(30, SECONDS).until(() -> sender.peer.equals(receiver.partialMessageSender));
+  }
+
+  @Test
   void dropsMessagesBeyondTheQueueLimit() throws Exception {
     TestCore sender = new Host("t-0-0").attachCore(0);
     TestCore receiver = new Host("t-0-1").attachCore(0);
@@ -573,6 +589,7 @@ class ConsensusNetworkTest {
   }
 
   private static final class TestCore implements PeerListener {
+    volatile @Nullable Peer partialMessageSender;
     final Host host;
     final Peer peer;
     final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
@@ -631,6 +648,11 @@ class ConsensusNetworkTest {
     @Override
     public void onConnectionRefused(Address address) {
       events.add(new Refused(address));
+    }
+
+    @Override
+    public void onPartialMessage(Peer sender) {
+      partialMessageSender = sender;
     }
 
     @Override

@@ -107,6 +107,12 @@ public final class Endpoint {
     }
   }
 
+  void receivePart(Endpoint source) {
+    if (!closed && connections.contains(source)) {
+      receiver.deliver(replica -> replica.onPartialMessage(source.peer));
+    }
+  }
+
   void disconnect(Endpoint other) {
     if (!closed && connections.remove(other)) {
       restartDialing();

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The network of one group, with the address file that all its processes read. */
 public final class SimulatedNetwork {
+  private static final long PARTIAL_READ_INTERVAL = 20 * MILLISECOND;
+
   private final Environment environment;
   private final SeededRandom random;
   private final Links links = new Links();
@@ -147,11 +149,13 @@ public final class SimulatedNetwork {
       Runnable arrival = () -> destination.receive(source, envelope);
       long delay = quality.drawDelay(random) + links.drawSendDelay(source.getAddress(), random);
       long transferTime = links.getTransferTime(destination.getAddress(), envelope);
-      environment
-          .loop()
-          .schedule(
-              quality.reorders() ? delay : destination.keepOrder(source, delay, transferTime),
-              arrival);
+      if (!quality.reorders()) {
+        delay = destination.keepOrder(source, delay, transferTime);
+        for (long time = PARTIAL_READ_INTERVAL; time < transferTime; time += PARTIAL_READ_INTERVAL) {
+          environment.loop().schedule(delay - time, () -> destination.receivePart(source));
+        }
+      }
+      environment.loop().schedule(delay, arrival);
       if (random.drawChance(quality.duplicationProbability())) {
         environment.loop().schedule(quality.drawDelay(random), arrival);
       }

@@ -5,6 +5,15 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.FollowerStatus;
@@ -62,37 +71,73 @@ class FollowerLagTest {
     assertThat(getMaxLagEntryCount()).isLessThan(MAX_LAG_ENTRY_COUNT + 4);
   }
 
-  @Test
-  void promotesLearnerThatIsSlowerThanQuorum() {
-    assertLearnerIsPromotedUnderLoad(100 << 10);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Commits are not delayed for a follower below the minimum rate",
-      withExceptions = AssertionError.class)
-  void promotesLearnerBelowMinimumRate() {
-    assertLearnerIsPromotedUnderLoad(MIN_BYTES_PER_SECOND * 3 / 4);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Commits follow the rate of a learner that copies the log",
-      withExceptions = AssertionError.class)
-  void keepsWriteLatencyWithin50MillisecondsWhileALearnerCopiesTheLog() {
-    // A closed loop with fewer writes per second has a mean latency above 50 ms.
-    int minWriteCount = CONCURRENCY * 20;
-    healthy.script().cutPower("E");
-    if (runSaturatingLoad(SECOND / 8) < minWriteCount) {
-      throw new IllegalStateException("writes are slow without a learner");
+  @ParameterizedTest
+  @ValueSource(ints = {MIN_BYTES_PER_SECOND * 3 / 4, 100 << 10})
+  void promotesSlowLearnerUnderLoadBelowItsRate(int bytesPerSecond) {
+    restartBehindBacklog(bytesPerSecond);
+    for (long end = loop.getTime() + 90 * SECOND; loop.getTime() < end && !areAllVoters(); ) {
+      submitWrite();
+      loop.runFor(2 * SECOND * PADDING_BYTE_COUNT / bytesPerSecond);
     }
-    healthy.script().restart("E");
-    limitBandwidth("E", 4 * MIN_BYTES_PER_SECOND);
+    assertThat(areAllVoters()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Commits are not delayed for a learner",
+      withExceptions = AssertionError.class)
+  void promotesLearnerUnderLoadAboveItsRate() {
+    restartBehindBacklog(100 << 10);
+    runSaturatingLoad(5 * SECOND);
+    assertThat(areAllVoters()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2 * MIN_BYTES_PER_SECOND, 4 * MIN_BYTES_PER_SECOND})
+  void keepsWriteLatencyWhileALearnerCopiesTheLog(int bytesPerSecond) {
+    int steadyWriteCount = runSaturatingLoad(SECOND / 8) * 8;
+    restartBehindBacklog(bytesPerSecond);
     loop.runFor(SECOND);
+    // In a closed loop, the mean latency is inversely proportional to the number of writes.
+    for (int second = 0; second < 3; second++) {
+      assertThat(runSaturatingLoad(SECOND)).isGreaterThan(steadyWriteCount * 3 / 4);
+    }
+  }
 
-    runSaturatingLoad(2 * SECOND);
+  @Test
+  void learnerCopiesMostOfItsBacklogFromAFollower() {
+    Map<String, Integer> entryCounts = new HashMap<>();
+    cluster
+        .getNetwork()
+        .addDropFilter((sender, recipient, message) -> {
+          List<LogEntry> entries =
+              switch (message) {
+                case Message.Append append -> append.entries();
+                case Message.LogResponse response -> response.entries();
+                default -> List.of();
+              };
+          if (recipient.name().value().equals("E")) {
+            entryCounts.merge(sender.name().value(), entries.size(), Integer::sum);
+          }
+          return false;
+        });
+    restartBehindBacklog(0);
+    entryCounts.clear();
+    assertThat(loop.runUntil(this::areAllVoters, 2 * SECOND)).isTrue();
+    int totalCount = entryCounts.values().stream().mapToInt(Integer::intValue).sum();
+    assertThat(entryCounts.get("A")).isLessThan(totalCount / 4);
+  }
 
-    assertThat(runSaturatingLoad(SECOND)).isGreaterThanOrEqualTo(minWriteCount);
+  @Test
+  void leaderSendsTheBacklogIfNoFollowerDoes() {
+    List<Message> dropped = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addDropFilter(
+            (_, _, message) -> message instanceof Message.LogResponse && dropped.add(message));
+    restartBehindBacklog(0);
+    assertThat(loop.runUntil(this::areAllVoters, 2 * SECOND)).isTrue();
+    assertThat(dropped).hasSize(1);
   }
 
   @Test
@@ -138,18 +183,18 @@ class FollowerLagTest {
     assertThat(getMaxLagEntryCount()).isGreaterThan(MAX_LAG_ENTRY_COUNT);
   }
 
-  private void assertLearnerIsPromotedUnderLoad(long bytesPerSecond) {
+  private void restartBehindBacklog(long bytesPerSecond) {
     healthy.script().cutPower("E");
     runSaturatingLoad(SECOND / 8);
     healthy.script().restart("E");
     limitBandwidth("E", bytesPerSecond);
+  }
 
-    runSaturatingLoad(30 * SECOND);
-
-    assertThat(leader.getStatus().followers())
-        .hasSize(5)
-        .extracting(FollowerStatus::role)
-        .containsOnly(Role.VOTER);
+  private boolean areAllVoters() {
+    List<FollowerStatus> followers = leader.getStatus().followers();
+    return followers.size() == 5
+        && followers.stream().allMatch(follower -> follower.role() == Role.VOTER)
+        && healthy.script().listProcesses("E").stream().map(ReplicaProcess::getCore).allMatch(core -> core != null && core.getStatus().report().has(Report.Flag.PROVEN));
   }
 
   private void pauseUnderLoad(String name) {

@@ -97,6 +97,20 @@ class SlowQuorumTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {256 << 10, 3 << 20})
+  void keepsLeaderWhileOneEntryTakesLongerThanTheElectionTimeout(int byteCount) {
+    for (ReplicaProcess process : script.listProcesses("BCDE")) {
+      cluster.getNetwork().getLinks().setBandwidth(process.getAddress(), 1 << 19);
+    }
+
+    ClientRequest write = cluster.submitWrite(leader, session, byteCount);
+    loop.runFor(8 * SECOND);
+
+    assertThat(leader.getSession()).isEqualTo(session);
+    assertThat(write.getOutcome()).isEqualTo(ClientRequest.Outcome.WRITE_ACKNOWLEDGED);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"A", "AB", "AW"})
   void replacesLeaderInMinorityPartition(String minority) {
     script.partition(minority);
