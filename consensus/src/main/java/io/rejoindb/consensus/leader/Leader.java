@@ -70,7 +70,7 @@ public final class Leader {
     this.witnessReplicator = witnessReplicator;
     this.throttle = new CommitThrottle(timers, followers);
     this.planner = planner;
-    this.reads = new ReadRounds(timers, followers);
+    this.reads = new ReadRounds(timers, log, followers);
     this.handover = handover;
     this.clockQuorum = clockQuorum;
     this.stalledQuorum = new StalledQuorum(state, timers, log, followers);

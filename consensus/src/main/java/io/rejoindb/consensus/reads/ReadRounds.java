@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.reads;
 
+import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
@@ -24,6 +25,9 @@ public final class ReadRounds {
   /** The hedge delay in majority latencies. The last voter of a quorum is slower than that. */
   private static final int HEDGE_FACTOR = 3;
 
+  /** On a saturated machine, the hedge delays between rounds that share no append. */
+  private static final int SATURATED_INTERVAL_FACTOR = 4;
+
   private record PendingRead(LogIndex readIndex, ReadCallback callback) {}
 
   private record PendingRound(long round, long startTime, List<PendingRead> reads) {}
@@ -34,15 +38,19 @@ public final class ReadRounds {
 
   private final Timers timers;
   private final Timing timing;
+  private final ReplicatedLog log;
   private final ProgressTable followers;
   private final MajorityLatency majorityLatency;
   private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
   private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
+  private long lastStartTime = Timers.MIN_TIME;
+  private LogIndex lastFlushedIndex = LogIndex.ZERO;
 
-  public ReadRounds(Timers timers, ProgressTable followers) {
+  public ReadRounds(Timers timers, ReplicatedLog log, ProgressTable followers) {
     this.timers = timers;
     this.timing = timers.getTiming();
+    this.log = log;
     this.followers = followers;
     this.majorityLatency = new MajorityLatency(timing.hedgeDelay(), timing.heartbeatInterval());
   }
@@ -52,11 +60,14 @@ public final class ReadRounds {
   }
 
   public void flush() {
+    boolean isAppendDue = log.getLastIndex().isAfter(lastFlushedIndex);
+    lastFlushedIndex = log.getLastIndex();
     if (pendingRounds.isEmpty() && waitingReads.isEmpty()) {
       return;
     }
     confirmRounds();
-    if (!waitingReads.isEmpty() && isNextRoundDue()) {
+    if (!waitingReads.isEmpty() && isNextRoundDue(isAppendDue)) {
+      lastStartTime = timers.now();
       pendingRounds.addLast(new PendingRound(++startedRound, timers.now(), waitingReads));
       waitingReads = new ArrayList<>();
       requestLatestRound(0);
@@ -91,14 +102,24 @@ public final class ReadRounds {
 
   /**
    * Rounds overlap freely while they take less than the least hedge delay. On a slower network the
-   * reads of nearly a round trip share one, which bounds the packets of a group. On a saturated
-   * machine they never overlap.
+   * reads of nearly a round trip share one, which bounds the packets of a group.
+   *
+   * <p>On a saturated machine, every message delays the other groups. A round then waits for an
+   * append that is sent anyway, up to a bounded interval.
    */
-  private boolean isNextRoundDue() {
-    return pendingRounds.isEmpty()
-        || (!timers.isCpuSaturated()
-            && timers.now() - pendingRounds.getLast().startTime()
-                >= majorityLatency.getLatency() - timing.hedgeDelay());
+  private boolean isNextRoundDue(boolean isAppendDue) {
+    if (!timers.isCpuSaturated()) {
+      return pendingRounds.isEmpty()
+          || timers.now() - lastStartTime >= majorityLatency.getLatency() - timing.hedgeDelay();
+    }
+    long dueTime = lastStartTime + SATURATED_INTERVAL_FACTOR * timing.hedgeDelay();
+    if (isAppendDue || (pendingRounds.isEmpty() && timers.isDue(dueTime))) {
+      return true;
+    }
+    if (pendingRounds.isEmpty()) {
+      timers.schedulePass(dueTime);
+    }
+    return false;
   }
 
   private void hedgeRound(PendingRound oldest) {

@@ -63,6 +63,21 @@ final class QuorumScenarios {
     requireRejection(script, script.submitRead(originals.getFirst()));
   }
 
+  /**
+   * Like {@link #readFromThreeWithoutWitness}, but the witness is not trusted. It vouches for an
+   * empty volume of C instead.
+   */
+  static void readFromThreeBesideEmptyVolume(Script script) {
+    List<ReplicaProcess> originals = script.listProcesses("ABC");
+    script.dropMessagesAcross(originals);
+    Runnable resume = script.suspend(originals);
+    script.startOn(script.copyVolumes("AB"));
+    script.startEmpty("C");
+    script.requireWrite();
+    resume.run();
+    requireRejection(script, script.submitRead(originals.getFirst()));
+  }
+
   /** Beyond the bound: clones replace A, B and C, which then wake together and get a read. */
   static void wakeThreeZombies(Script script) {
     script.getGroup().checkers().faultBound().tolerateExcess();

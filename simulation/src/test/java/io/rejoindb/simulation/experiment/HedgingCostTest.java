@@ -58,6 +58,30 @@ class HedgingCostTest {
   }
 
   @Test
+  void saturatedLeaderConfirmsReadsWithItsAppends() {
+    cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
+    leader.getProcess().setCpuWaitRatio(3);
+    List<Message> sent = new ArrayList<>();
+    cluster.getNetwork().addDropFilter((_, _, message) -> !sent.add(message));
+
+    runLoad();
+
+    // Without the interval, three of four reads would take three empty appends each.
+    assertThat(sent)
+        .filteredOn(
+            message -> message instanceof Message.Append append && append.entries().isEmpty())
+        .hasSizeLessThan(READ_COUNT);
+    List<ClientRequest> reads = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      reads.add(submitRead());
+      loop.runFor(5 * MILLISECOND / 2);
+    }
+    assertThat(reads)
+        .extracting(ClientRequest::getOutcome)
+        .containsOnly(ClientRequest.Outcome.READ_CONFIRMED);
+  }
+
+  @Test
   void witnessReplacesSilentFollowersLongBeforeHeartbeat() {
     cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
     runLoad();
