@@ -112,3 +112,21 @@ A replay has up to 8 MiB in flight. With three voters on separate 4-vCPU VMs, 70
 
 The window is controlled by the time to an acknowledgement, which includes the follower's sync and all jitter. Both look like a queue. In the simulator, a follower with syncs of 20 ms
 took 13 times as long. A better signal would be a round trip without the sync. These kernels use BBR, which may already keep the queue short.
+
+## Commits do not wait for a learner
+
+With 32 concurrent writes of 32 KiB, the write p99 was 45, 34 and 30 ms while a member was down, and 115, 119 and 110 ms while it copied the log at 16 MiB/s.
+The cause was deliberate: commits [followed the learner's rate](follower-lag.md), so that it would be promoted under any load. Both cannot hold while the writes are faster than its link.
+
+| Option | Verdict |
+| --- | --- |
+| Delay commits by at most the steady latency | It halves a closed loop, which helps only a learner that is nearly fast enough. It delays an open loop without slowing it. |
+| Promote the learner while it lags | The same delay follows, for a slow voter, and the group would count on a spare that it lacks. |
+| **Never delay commits for it** | Chosen. The price is that a [rolling restart waits](bugs/heavy-load-delays-others.md#a-slow-learner) until the load is slower than the copy. |
+
+The copy also left the leader, whose link already carries each write four times. The leader offers a voter and an index that this voter has acknowledged in the same term, and the learner fetches the entries
+with the request that the change feed uses. They are thus the leader's own, and no new rule of safety is needed. The leader still sends the first 4 MiB, since a restarted member seldom lacks more.
+
+- One request is pending at a time, because it names the position after which it starts. Its size adapts, so that a response occupies the source's link for about 10 ms.
+- A source does not retain its log for the learner. After one timeout the leader, which does, sends the rest. That also covers a learner of 0.2.0, which is sent no offer.
+- A voter that lags is still served by the leader, whose throttle counts the bytes that it has sent.

@@ -382,12 +382,14 @@ These answer the weaknesses that the second readings found.
 | `Operator.lacksMajority` | A member on an ancestor is excused only if it has never committed in the forced history. |
 | `Operator.isBehindAbandonedEpoch` | For an unknown history it requires that refusal, other known histories, and no committed write of a client. Counting every acknowledged entry failed seed 2435, in which an unconfirmed leader had committed only its own entries. |
 | The mutants of ballots | `BallotMutationTest` runs the three dropped ones against `RandomBallotsTest`, and one that ignores the rows of unconfirmed owners. |
+
 ## Changes to replication that await a second reader
 
 | Test | What changed | Why |
 | --- | --- | --- |
 | `START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS` | The observers become unreachable just before the power cut, not before the replacements | A replacement now waits for them |
 | Mutants `RECOVERY_IGNORES_ADDED_MEMBERS`, `RECOVERY_READS_ONLY_OWN_ADDRESS_FILE` | They also remove the sync of a replacement | The observers would refuse the recovery, and hide the mutant |
+| `FollowerLagTest.promotesLearnerThatIsSlowerThanQuorum`, `promotesLearnerBelowMinimumRate` | **Weaker.** Promotion is now required only under a load below the learner's rate. Under a saturating one it is an expected failure. | Commits no longer wait for a learner. The expected failure for the write latency passes instead, with a stricter limit. |
 
 ## Confirmed slot maps
 

@@ -31,7 +31,7 @@ A review of build ad7e6fde listed the places where one page promised more than a
 
 A [second reading](changed-fault-tests.md#arguments) found that the rows on handovers, volumes and restores are partly choices, and that a stalled pipeline of redis-py can still pass a refusal.
 
-A leader slows commits for a follower that copies the log, but not for one that needs a snapshot, as one that is 20 GB behind does. The limit on write latency during that catch-up is [measured](figures-one-machine.md).
+A leader slowed commits for a learner that copied the log, which broke the limit on write latency. It [no longer does](catch-up.md#commits-do-not-wait-for-a-learner).
 
 ## Tests of the stronger statements
 
@@ -45,10 +45,6 @@ Each of these was still broken on real processes in groups of three. The tests a
 | A cluster starts at any addresses | At new ports, no member was proven within 6 s. The group recovered once the address file listed them. | `groupRecoversAtAddressesThatTheAddressFileLacks` |
 | A stop ends within 15 s | A leader still ran 15 s after SIGTERM, while a client had not read a transaction's reply of 8 MiB. | `stopEndsWithin15SecondsWhileAClientHasUnreadReplies` |
 | The guarantees hold during an upgrade from 0.1.0 | A leader of 0.1.0 with a clock an hour ahead answered nil for a key with 30 minutes to live, beside two upgraded members with correct clocks. Its handling of swapped volumes and its lock on NFS were not tested. | `EarlierBuildTest.wrongClockOfAnEarlierLeaderExpiresNoKeyDuringAnUpgrade` |
-| A catch-up keeps the write p99 within 50 ms | With 32 concurrent writes of 32 KiB, the p99 was 45, 34 and 30 ms while a member was down, and 115, 119 and 110 ms while it copied the log at 16 MiB/s. | `FollowerLagTest.keepsWriteLatencyWithin50MillisecondsWhileALearnerCopiesTheLog`, in the simulator |
-
-The catch-up was scaled down to 94 MiB, on tmpfs of a busy 32-vCPU VM. A replica that is 20 GB behind needs a snapshot instead, which was not measured again.
-In the simulator, a learner at four times the minimum rate slowed commits. One at twice that rate did not within 5 s; the cause was not examined.
 
 ## Attempts
 

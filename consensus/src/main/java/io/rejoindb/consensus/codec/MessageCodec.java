@@ -17,12 +17,12 @@ import static io.rejoindb.consensus.codec.ValueCodec.writePeer;
 import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
 import static io.rejoindb.consensus.codec.ValueCodec.writeTerm;
 
-import io.rejoindb.consensus.message.Message.LogOffer;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.message.Message.Announcement;
 import io.rejoindb.consensus.message.Message.Append;
 import io.rejoindb.consensus.message.Message.AppendResponse;
+import io.rejoindb.consensus.message.Message.LogOffer;
 import io.rejoindb.consensus.message.Message.LogRequest;
 import io.rejoindb.consensus.message.Message.LogResponse;
 import io.rejoindb.consensus.message.Message.Mismatch;

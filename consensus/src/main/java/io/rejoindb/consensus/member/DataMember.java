@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.member;
 
-import io.rejoindb.consensus.replication.LogCopier;
 import io.rejoindb.consensus.bootstrap.PlanActivation;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
@@ -36,6 +35,7 @@ import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.replication.Follower;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.replication.LeaderLink;
+import io.rejoindb.consensus.replication.LogCopier;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.WitnessReplicator;

@@ -11,8 +11,8 @@ import java.util.Deque;
 
 /**
  * Delays commits while a voter outside the quickest quorum lags by more than {@code
- * maxLagByteCount}, but never for a process that catches up to become one. The host bounds its uncommitted proposals, so that
- * slows its clients.
+ * maxLagByteCount}, but never for a process that catches up to become one. The host bounds its
+ * uncommitted proposals, so that slows its clients.
  *
  * <p>The log is accounted in ranges of consecutive entries, and only the last entry of a range is
  * ever delayed. Ranges always commit at the minimum rate of {@link LagCredit}, so a lighter load
@@ -81,7 +81,8 @@ public final class CommitThrottle {
   }
 
   private boolean exceedsMaxLag(Progress progress) {
-    return minMatchIndex.isAfter(progress.getMatchIndex()) && followers.getRole(progress) == Role.VOTER;
+    return minMatchIndex.isAfter(progress.getMatchIndex())
+        && followers.getRole(progress) == Role.VOTER;
   }
 
   private void recordCommit(EntryRange range) {

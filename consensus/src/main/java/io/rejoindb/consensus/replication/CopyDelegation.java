@@ -39,10 +39,13 @@ final class CopyDelegation {
   }
 
   boolean isOfferDue() {
-    return !hasTimedOut && ownReadByteCount > timers.getTiming().maxLagByteCount() / OWN_READ_DIVISOR;
+    return !hasTimedOut
+        && ownReadByteCount > timers.getTiming().maxLagByteCount() / OWN_READ_DIVISOR;
   }
 
-  /** Returns the offer of the first of {@code sources} that is ahead of {@code receiver}, or null. */
+  /**
+   * Returns the offer of the first of {@code sources} that is ahead of {@code receiver}, or null.
+   */
   Message.@Nullable LogOffer startCopy(Progress receiver, List<Progress> sources) {
     ownReadByteCount = 0;
     for (Progress source : sources) {

@@ -111,7 +111,9 @@ public final class LogCopier {
     if (roundResponseCount < MAX_UNSYNCED_RESPONSE_COUNT) {
       requestedAfter = verified;
       requestTime = timers.now();
-      messenger.send(current.source(), new Message.LogRequest(verified, Math.clamp(requestByteCount, 1, Integer.MAX_VALUE)));
+      messenger.send(
+          current.source(),
+          new Message.LogRequest(verified, Math.clamp(requestByteCount, 1, Integer.MAX_VALUE)));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.replication;
 
-import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
@@ -10,6 +9,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ReplicaStorage;
@@ -221,7 +221,8 @@ public final class Replicator {
       if (!entries.isEmpty()) {
         progress.getDelegation().recordCachedRead();
         sendAppend(progress, entries);
-      } else if (progress.getDelegation().isOfferDue() && followers.getRole(progress) != Role.VOTER) {
+      } else if (progress.getDelegation().isOfferDue()
+          && followers.getRole(progress) != Role.VOTER) {
         offerLog(progress);
       } else {
         readEntriesFor(progress);

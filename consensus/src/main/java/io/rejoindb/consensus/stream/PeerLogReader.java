@@ -67,7 +67,11 @@ public final class PeerLogReader {
         new ArrayDeque<>(peers.getConnectedPeers().stream().filter(this::hasLog).toList());
     hasTimedOut = false;
     sendRequest(
-        new PendingRead(new Message.LogRequest(after, Math.min(maxByteCount, MAX_REQUEST_BYTE_COUNT)), sources, onRead, onFailure));
+        new PendingRead(
+            new Message.LogRequest(after, Math.min(maxByteCount, MAX_REQUEST_BYTE_COUNT)),
+            sources,
+            onRead,
+            onFailure));
   }
 
   /** A replaced member would not respond, since it learns of no commit. */

@@ -151,7 +151,9 @@ public final class SimulatedNetwork {
       long transferTime = links.getTransferTime(destination.getAddress(), envelope);
       if (!quality.reorders()) {
         delay = destination.keepOrder(source, delay, transferTime);
-        for (long time = PARTIAL_READ_INTERVAL; time < transferTime; time += PARTIAL_READ_INTERVAL) {
+        for (long time = PARTIAL_READ_INTERVAL;
+            time < transferTime;
+            time += PARTIAL_READ_INTERVAL) {
           environment.loop().schedule(delay - time, () -> destination.receivePart(source));
         }
       }

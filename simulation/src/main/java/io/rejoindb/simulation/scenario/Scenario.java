@@ -63,7 +63,8 @@ public enum Scenario {
   RECOVER_BEFORE_OTHER_GROUPS(3, 0, ObserverScenarios::recoverBeforeOtherGroups),
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),
-  READ_FROM_THREE_BESIDE_EMPTY_VOLUME(5, 1, Witness.UNTRUSTED, QuorumScenarios::readFromThreeBesideEmptyVolume),
+  READ_FROM_THREE_BESIDE_EMPTY_VOLUME(
+      5, 1, Witness.UNTRUSTED, QuorumScenarios::readFromThreeBesideEmptyVolume),
   START_EMPTY_BESIDE_ABSENT_WITNESS(
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideAbsentWitness),
   START_TWO_EMPTY_BESIDE_ONE_WITNESS(

@@ -5,15 +5,9 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.FollowerStatus;
@@ -24,8 +18,14 @@ import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of five and a witness, led by A. Sizes and rates are 1/1024 of the defaults. */
@@ -194,7 +194,9 @@ class FollowerLagTest {
     List<FollowerStatus> followers = leader.getStatus().followers();
     return followers.size() == 5
         && followers.stream().allMatch(follower -> follower.role() == Role.VOTER)
-        && healthy.script().listProcesses("E").stream().map(ReplicaProcess::getCore).allMatch(core -> core != null && core.getStatus().report().has(Report.Flag.PROVEN));
+        && healthy.script().listProcesses("E").stream()
+            .map(ReplicaProcess::getCore)
+            .allMatch(core -> core != null && core.getStatus().report().has(Report.Flag.PROVEN));
   }
 
   private void pauseUnderLoad(String name) {

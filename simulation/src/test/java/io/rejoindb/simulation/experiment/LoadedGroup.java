@@ -103,14 +103,6 @@ final class LoadedGroup implements Observer {
     return Collections.max(latencies);
   }
 
-  /** Runs {@code action}, and returns the p99 of the writes that were acknowledged meanwhile. */
-  long measureP99Latency(Runnable action) {
-    latencies.clear();
-    action.run();
-    Collections.sort(latencies);
-    return latencies.get(latencies.size() * 99 / 100);
-  }
-
   @Override
   public void onServingStarted(CoreHost core, ServingSession newSession) {
     if (!session.term().isAfter(newSession.term())) {
