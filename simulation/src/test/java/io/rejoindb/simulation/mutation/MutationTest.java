@@ -156,6 +156,19 @@ class MutationTest {
         "NotAppliedWritesNeverCommit");
   }
 
+  /** Shows that random faults reach the copy from a follower, and that its entries are checked. */
+  @Test
+  void wrongEntryFromAFollowerIsDetected() throws Exception {
+    assertRandomFaultsBreak(
+        List.of(
+            new Patch(
+                "LogCopier",
+                ".toList();",
+                ".<LogEntry>map(entry -> io.rejoindb.consensus.model.DataEntry"
+                    + ".createEmpty(entry.position())).toList();")),
+        "CommittedEntriesAgree");
+  }
+
   @Test
   void standbyThatCannotLeadIsDetected() throws Exception {
     assertRandomFaultsBreak(
