@@ -77,7 +77,7 @@ def start_valkey(processes):
 def compare_appends(processes):
     targets = {"RejoinDB": (processes.find_leader()[1], ""), "Valkey": (start_valkey(processes), " ; WAITAOF 1 2 0")}
     for name, (template, counter) in APPENDS.items():
-        for client_count, depth, write_count in ((64, 1, 64_000), (64, 16, 409_600)):
+        for client_count, depth, write_count in ((64, 1, 128_000), (64, 16, 409_600)):
 
             def measure_rate(port, suffix):
                 key = f"appends{next(key_numbers)}"
@@ -112,7 +112,7 @@ def measure_large_collections(processes, element_count):
                 # An index may have no leading zeros, so each run reads a thousand different ones.
                 indexes = range(0, count, count // 1_000) if "1__rand_int__" in template else [0]
                 commands = " ; ".join(template.format(f"{name}{count}").replace("1__rand_int__", str(index)) for index in indexes)
-                return 16_000 / measure_seconds(port, commands, 16_000 // len(indexes), 16, f"-r {count}")
+                return 48_000 / measure_seconds(port, commands, 48_000 // len(indexes), 16, f"-r {count}")
 
             sizes = {f"of {count}": (count,) for count in (1_000, element_count)}
             print_rounds(f"{template.split()[0]} per second, 16 clients", sizes, measure_rate)
@@ -135,7 +135,7 @@ def measure_queues(processes, replicas, passed_count):
     time.sleep(3)
     port = processes.find_leader()[1]
     for name in QUEUES:
-        queues = {"new": (name, "new", 25_600), f"after {passed_count}": (name, "old", 25_600)}
+        queues = {"new": (name, "new", 102_400), f"after {passed_count}": (name, "old", 102_400)}
         print_rounds(f"Elements per second through a {name} on a new leader", queues, run_queue)
 
 

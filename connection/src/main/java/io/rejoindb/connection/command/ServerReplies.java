@@ -28,7 +28,7 @@ public final class ServerReplies {
   /** Parameters that only choose among Valkey's encodings, and so change no reply. */
   private static final Pattern ENCODING_PARAMETER =
       Pattern.compile(
-          "(hash|list|set|zset)-max-(listpack|ziplist|intset)-(entries|value|size)|list-compress-depth");
+          "(hash|list|set|zset)-max-(listpack|ziplist|intset)-(entries|value|size)|list-compress-depth|stream-node-max-(entries|bytes)");
 
   private ServerReplies() {}
 
