@@ -6,7 +6,6 @@ Needs valkey-server, valkey-cli and valkey-benchmark 9 on the PATH. Uses 60 port
 """
 
 import argparse
-import concurrent.futures
 import itertools
 import subprocess
 import tempfile
@@ -36,7 +35,7 @@ QUEUES = {
     "stream": "XADD {0} MAXLEN 1000 * f __data__ ; XREADGROUP GROUP g c NOACK COUNT 1 STREAMS {0} >",
 }
 QUEUE_LENGTH = 1_000
-BATCH_SIZE = 500
+BATCH_SIZE = 250
 key_numbers = itertools.count()
 
 
@@ -77,7 +76,7 @@ def start_valkey(processes):
 def compare_appends(processes):
     targets = {"RejoinDB": (processes.find_leader()[1], ""), "Valkey": (start_valkey(processes), " ; WAITAOF 1 2 0")}
     for name, (template, counter) in APPENDS.items():
-        for client_count, depth, write_count in ((64, 1, 128_000), (64, 16, 409_600)):
+        for client_count, depth, write_count in ((64, 1, 128_000), (64, 16, 204_800)):
 
             def measure_rate(port, suffix):
                 key = f"appends{next(key_numbers)}"
@@ -92,30 +91,24 @@ def compare_appends(processes):
             print_rounds(f"{name} per second, {client_count} clients, pipelines of {depth}", targets, measure_rate)
 
 
-def measure_large_collections(processes, element_count):
+def measure_large_collection(processes, name, element_count):
     port = processes.find_leader()[1]
-
-    def load_collection(name, count):
-        command, element, _ = LARGE_COLLECTIONS[name]
+    command, element, templates = LARGE_COLLECTIONS[name]
+    for count in (1_000, element_count):
         key = f"{name}{count}"
         batch = " ".join([command, key] + [element.format(key)] * BATCH_SIZE)
-        return measure_seconds(port, batch, count // BATCH_SIZE, 1, f"-r {count} --sequential -P 2")
+        seconds = measure_seconds(port, batch, count // BATCH_SIZE, 1, f"-r {count} --sequential -P 4")
+        print(f"Loaded a {name} of {count} in {seconds:.0f} s", flush=True)
+    for template in templates:
 
-    for count in (1_000, element_count):
-        with concurrent.futures.ThreadPoolExecutor(len(LARGE_COLLECTIONS)) as executor:
-            durations = list(executor.map(load_collection, LARGE_COLLECTIONS, itertools.repeat(count)))
-        print(f"Seconds to load {count} elements, all types at once: {dict(zip(LARGE_COLLECTIONS, map(round, durations)))}", flush=True)
-    for name, (_, _, templates) in LARGE_COLLECTIONS.items():
-        for template in templates:
+        def measure_rate(count):
+            # An index may have no leading zeros, so a thousand fixed ones form one pipeline.
+            indexes = range(0, count, count // 1_000) if "1__rand_int__" in template else [0]
+            commands = " ; ".join(template.format(f"{name}{count}").replace("1__rand_int__", str(index)) for index in indexes)
+            return 48_000 / measure_seconds(port, commands, 48_000 // len(indexes), 16, f"-r {count}")
 
-            def measure_rate(count):
-                # An index may have no leading zeros, so each run reads a thousand different ones.
-                indexes = range(0, count, count // 1_000) if "1__rand_int__" in template else [0]
-                commands = " ; ".join(template.format(f"{name}{count}").replace("1__rand_int__", str(index)) for index in indexes)
-                return 48_000 / measure_seconds(port, commands, 48_000 // len(indexes), 16, f"-r {count}")
-
-            sizes = {f"of {count}": (count,) for count in (1_000, element_count)}
-            print_rounds(f"{template.split()[0]} per second, 16 clients", sizes, measure_rate)
+        sizes = {f"of {count}": (count,) for count in (1_000, element_count)}
+        print_rounds(f"{template.split()[0]} per second, 16 clients", sizes, measure_rate)
 
 
 def measure_queues(processes, replicas, passed_count):
@@ -144,6 +137,7 @@ def main():
     parser.add_argument("parts", nargs="+", choices=("appends", "large", "queues"))
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--elements", type=int, default=10_000_000, help="the size of a large collection")
+    parser.add_argument("--type", action="append", choices=LARGE_COLLECTIONS, help="measure only this large collection")
     parser.add_argument("--passed", type=int, default=1_024_000, help="the elements that pass through an old queue")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, Processes(Path(directory), arguments.base_port) as processes:
@@ -151,7 +145,8 @@ def main():
         if "appends" in arguments.parts:
             compare_appends(processes)
         if "large" in arguments.parts:
-            measure_large_collections(processes, arguments.elements)
+            for name in arguments.type or LARGE_COLLECTIONS:
+                measure_large_collection(processes, name, arguments.elements)
         if "queues" in arguments.parts:
             measure_queues(processes, replicas, arguments.passed)
 

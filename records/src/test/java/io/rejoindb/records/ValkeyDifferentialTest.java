@@ -171,7 +171,7 @@ class ValkeyDifferentialTest extends ServingFixture {
         .filteredOn(command -> !Set.of("scripting", "pubsub").contains(command.getGroup()))
         .map(CommandSpec::getName)
         .filteredOn(name -> !covered.contains(name))
-        .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey", "memory");
+        .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey", "memory", "dump", "restore");
   }
 
   private static boolean areEquivalent(String name, Reply expected, Reply actual) {

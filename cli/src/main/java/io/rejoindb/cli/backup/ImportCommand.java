@@ -1,5 +1,7 @@
 package io.rejoindb.cli.backup;
 
+import io.rejoindb.backup.export.RdbConverter;
+import io.rejoindb.backup.export.RdbSurvey;
 import io.rejoindb.backup.export.RecordImport;
 import io.rejoindb.backup.export.RecordImport.Resumption;
 import io.rejoindb.backup.export.WriteCounts;
@@ -8,9 +10,14 @@ import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,12 +27,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Write the records in files of JSON lines to a live cluster.",
+      "Write the records in files of JSON lines, or in RDB files of Valkey or Redis, to a live cluster.",
       "It checks every line first. Run it again to resume after an interruption."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
   @Mixin WriteOptions write;
+  @Mixin RdbOptions rdb;
   @Mixin ReportOptions report;
 
   @Option(
@@ -53,6 +61,37 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Resumption resumption = selectResumption();
+    Map<Path, RdbConverter> converters = rdb.createConverters(paths, report::printProgress);
+    List<RdbSurvey> surveys = new ArrayList<>();
+    for (RdbConverter converter : converters.values()) {
+      surveys.add(converter.surveyFile());
+    }
+    String summary =
+        surveys.stream().map(RdbSurvey::toText).collect(Collectors.joining()).stripTrailing();
+    boolean hasProblems = surveys.stream().anyMatch(survey -> survey.problemCount() > 0);
+    if (rdb.isDryRun) {
+      report.printReport(surveys, summary);
+      return hasProblems ? 1 : 0;
+    }
+    summary.lines().forEach(report::printProgress);
+    if (hasProblems && !rdb.skipsUnsupported) {
+      throw new ConfigException("nothing was imported; pass --skip-unsupported to import the rest");
+    }
+    Map<Path, Path> convertedFiles = new HashMap<>();
+    try {
+      for (Map.Entry<Path, RdbConverter> entry : converters.entrySet()) {
+        convertedFiles.put(entry.getKey(), entry.getValue().writeLines(progressDirectory));
+      }
+      return importFiles(
+          paths.stream().map(path -> convertedFiles.getOrDefault(path, path)).toList(), resumption);
+    } finally {
+      for (Path file : convertedFiles.values()) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private int importFiles(List<Path> files, Resumption resumption) throws IOException {
     ClusterConfig config = write.cluster.configOption.loadConfig();
     try (RejoinClient client = write.connect(config)) {
       WriteCounts counts =
@@ -61,7 +100,7 @@ public final class ImportCommand implements Callable<Integer> {
                   config.getClusterId(),
                   progressDirectory,
                   write.createOptions(report::printProgress))
-              .importFiles(paths, resumption);
+              .importFiles(files, resumption);
       report.printReport(counts, counts.toText());
       return 0;
     }

@@ -13,9 +13,10 @@ final class KeySpecs {
 
   static List<CommandSpec> createSpecs() {
     SpecGroup group = new SpecGroup("generic");
-    group.addReads(2, "type", "ttl", "pttl", "expiretime", "pexpiretime");
+    group.addReads(2, "type", "ttl", "pttl", "expiretime", "pexpiretime", "dump");
     group.addRead("memory", -3).setKeys(at(2));
     group.addWrites(2, "persist");
+    group.addWrites(-4, "restore");
     group.addWrites(-3, "expire", "pexpire", "expireat", "pexpireat");
     group.addWrite("rename", 3).setKeys(between(1, 2));
     group.addWrite("renamenx", 3).setKeys(between(1, 2));

@@ -23,7 +23,7 @@ final class OutOfScopeSpecs {
         hexpire hexpireat hexpiretime hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex
         httl\
         """);
-    addGroup(specs, "serialized values", "dump restore migrate");
+    addGroup(specs, "migrations between servers", "migrate");
     addGroup(specs, "functions", "fcall fcall_ro");
     return specs;
   }

@@ -25,6 +25,7 @@ public final class CommandTable {
     CommandHandlers handlers = new CommandHandlers();
     ValueTypes.getAll().forEach(type -> type.addHandlers(handlers));
     KeyCommands.addHandlers(handlers);
+    DumpCommands.addHandlers(handlers);
     ExpiryCommands.addHandlers(handlers);
     PublishCommands.addHandlers(handlers);
     ScanCommands.addHandlers(handlers);

@@ -1,5 +1,7 @@
 package io.rejoindb.records.type.list;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.row.Layout;
@@ -9,6 +11,7 @@ import io.rejoindb.records.type.collection.RankOrder;
 import io.rejoindb.records.type.collection.RankRange;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list. The name of each element is its {@link ListPosition}, which stays the same when others
@@ -38,6 +41,14 @@ public final class ListType extends CollectionType {
 
   private ListType() {
     super(TYPE_ID, "list", Layout.ORDERED_ELEMENTS);
+  }
+
+  /**
+   * Returns the position of the element that follows the last one, at {@code previous} if there is
+   * any.
+   */
+  public static byte[] createNextPosition(byte @Nullable [] previous) {
+    return requireNonNull(ListPosition.findBetween(previous, null));
   }
 
   @Override

@@ -29,9 +29,9 @@ final class ConsumerGroup {
     this.stream = stream;
     this.name = name;
     String prefix = StreamSchema.delimitName(name);
-    consumers = new Section(stream.elements, "c:" + prefix);
-    pending = new Section(stream.elements, "p:" + prefix);
-    owned = new Section(stream.elements, "o:" + prefix);
+    consumers = new Section(stream.elements, StreamSchema.CONSUMER_PREFIX + prefix);
+    pending = new Section(stream.elements, StreamSchema.PENDING_PREFIX + prefix);
+    owned = new Section(stream.elements, StreamSchema.OWNED_PREFIX + prefix);
     byte[] value = stream.findValue(StreamSchema.GROUP_PREFIX + name);
     cursor = value == null ? null : Cursor.decode(value);
   }

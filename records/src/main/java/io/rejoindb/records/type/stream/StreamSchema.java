@@ -29,6 +29,9 @@ final class StreamSchema implements RankOrder {
   static final StreamSchema INSTANCE = new StreamSchema();
   static final String METADATA_NAME = "s";
   static final String GROUP_PREFIX = "g:";
+  static final String CONSUMER_PREFIX = "c:";
+  static final String PENDING_PREFIX = "p:";
+  static final String OWNED_PREFIX = "o:";
 
   /** Precedes the sortable id in the rank key of an entry. */
   static final String ENTRY_PREFIX = "#";

@@ -1,0 +1,22 @@
+# DUMP, RESTORE and the import of RDB files
+
+## Problem
+
+Data could leave Valkey only by a scan of strings and hashes. Spring Session also renames a session across slots with `DUMP` and `RESTORE`.
+
+## Options
+
+Only the chosen design was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Send one `RESTORE` for each key | A collection of over about 100,000 elements exceeds the limit of one request. |
+| Act as a replica of the source | It could follow later writes, but would have to execute Valkey's command stream, across slots. `valkey-cli --rdb` already fetches a snapshot. |
+| **Decode each value into the elements of `RJ.LOAD`, and convert the file to the lines of an export** | Staging, pacing, resumption and the checks after a forced recovery exist there. It costs a temporary file, and two more passes. `RESTORE` uses the same decoder. |
+
+`DUMP` writes only plain encodings, apart from the listpacks that a stream requires. Valkey converts them as it loads.
+
+## What was learned
+
+- Valkey 8.0.1 and 9.1.0 disagree on the trailing size of a listpack element of exactly 16,383 bytes: three bytes, or two. The reader takes both. The writer follows 9.1, so 8.0.1 may refuse a stream with a field of 16,378 bytes.
+- `DumpRestoreTest` exchanges every encoding that Valkey 9.1 writes, in both directions. The older ones (ziplists, scores as text, the first two revisions of streams) are covered by `RdbFile`'s reading of the samples in Valkey's repository, by hand only.
