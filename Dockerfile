@@ -5,8 +5,8 @@ RUN mkdir /opt/rejoindb \
   && tar -xzf "$(scripts/build-distribution.sh)" -C /opt/rejoindb --strip-components=1
 
 FROM eclipse-temurin:25-jdk
-# The hook of the Kubernetes restart job calls curl.
-RUN apt-get update && apt-get install -y --no-install-recommends curl && rm -rf /var/lib/apt/lists/*
+# The Kubernetes hooks call curl and jq.
+RUN apt-get update && apt-get install -y --no-install-recommends curl jq && rm -rf /var/lib/apt/lists/*
 COPY --from=build /opt/rejoindb /opt/rejoindb
 RUN /opt/rejoindb/rejoindb create-aot-cache \
   && ln -s /opt/rejoindb/rejoindb /usr/local/bin/rejoindb

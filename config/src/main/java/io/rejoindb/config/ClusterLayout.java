@@ -154,7 +154,7 @@ public record ClusterLayout(
     return new MemberName(name + "-" + group.value() + "-" + memberIndex);
   }
 
-  /** Returns the {@code M} of a data member's name. */
+  /** Returns the {@code M} of a data member's name, or the {@code I} of a witness's. */
   public static int getMemberIndex(MemberName member) {
     return Integer.parseInt(member.value().substring(member.value().lastIndexOf('-') + 1));
   }

@@ -3,11 +3,13 @@ package io.rejoindb.acceptance.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.protocol.ResourceUsage;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.controller.core.BalanceRules;
 import io.rejoindb.controller.core.Controller;
 import io.rejoindb.controller.core.ControllerSettings;
 import io.rejoindb.controller.core.Decision;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +166,47 @@ class ControllerRulesTest implements Site {
     model.setState(MACHINES.get(1), MachineState.FENCED);
     runRoundAfter(Duration.ZERO);
     assertThat(decisions).extracting(Decision::kind).containsExactly(Decision.Kind.DECLARE_LOST);
+  }
+
+  @Test
+  void rebalancesOnlyAfterAGroupOfAHealthyClusterWasHotForTheWholeDelay() {
+    BalanceRules rules = new BalanceRules(DELAY);
+    cluster.reportWrites("orders-2-0", 900, 1);
+    assertThat(decideBalanceAfter(rules, Duration.ZERO)).isEmpty();
+    assertThat(decideBalanceAfter(rules, DELAY)).isEmpty();
+
+    cluster.reportWrites("orders-2-0", 4_000, 1);
+    assertThat(decideBalanceAfter(rules, Duration.ZERO)).isEmpty();
+    assertThat(decideBalanceAfter(rules, DELAY))
+        .contains("group 2 has 4,000 requests per second, and the mean is 1,000");
+    assertThat(decideBalanceAfter(rules, Duration.ofSeconds(1))).isEmpty();
+
+    cluster.stopProcess("orders-0-1");
+    assertThat(decideBalanceAfter(rules, DELAY)).isEmpty();
+  }
+
+  @Test
+  void rebalancesASmallerExcessOfDataOnAHalfFullDisk() {
+    BalanceRules rules = new BalanceRules(Duration.ZERO);
+    List.of(0, 1, 2).forEach(group -> reportDisk(group, 9, 50));
+    reportDisk(3, 13, 50);
+    assertThat(decideBalanceAfter(rules, Duration.ZERO)).isEmpty();
+
+    reportDisk(3, 13, 25);
+
+    assertThat(decideBalanceAfter(rules, Duration.ZERO)).get().asString().startsWith("group 3");
+  }
+
+  private void reportDisk(int group, long dataGibibytes, long totalGibibytes) {
+    long dataBytes = dataGibibytes << 30;
+    long totalBytes = totalGibibytes << 30;
+    var disk = new ResourceUsage.Disk(dataBytes, dataBytes, totalBytes - dataBytes, totalBytes);
+    cluster.getProcess("orders-" + group + "-0").usage = new ResourceUsage(disk, null, null, null);
+  }
+
+  private Optional<String> decideBalanceAfter(BalanceRules rules, Duration delay) {
+    time += delay.toNanos();
+    return rules.decide(cluster.client.getStatus().groups(), time);
   }
 
   private Controller createController() {

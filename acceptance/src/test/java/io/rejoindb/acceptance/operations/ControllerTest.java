@@ -19,6 +19,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.controller.core.MachineState;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.load.LoadOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -125,6 +126,33 @@ class ControllerTest {
     controller.waitForOutput("event=DECLARE_LOST subject=orders-0-0");
     site.getCluster().waitUntilHealthy();
     load.waitForWrites();
+    load.verify();
+  }
+
+  @Test
+  void movesSlotsOffAHotGroup() throws Exception {
+    MachineSite site = new MachineSite(clusters, new ClusterLayout("orders", 2, 3, 0));
+    site.startScheduler();
+    LocalCluster cluster = site.getCluster();
+    LoadOptions options =
+        LoadOptions.builder()
+            .rates(100, 1_400)
+            .keysPerGroup(200)
+            .onlyGroup(GROUP)
+            .preload(true)
+            .build();
+    BackgroundLoad load =
+        clusters.closeLater(
+            new BackgroundLoad(cluster, options, clusters.createDirectory().resolve("history")));
+    String initialSlots = cluster.getAdmin().getGroupStatus(GROUP).slots();
+
+    Cli controller = site.startController("--rebalance-after=1s");
+
+    controller.waitForOutput("event=REBALANCE subject=slots group 0 has");
+    controller.waitForOutput("event=MOVE subject=slots Moved");
+    assertThat(cluster.getAdmin().getGroupStatus(GROUP).slots()).isNotEqualTo(initialSlots);
+    cluster.waitUntil(
+        new GroupId(1), group -> group.traffic() != null && group.traffic().readsPerSecond() > 50);
     load.verify();
   }
 

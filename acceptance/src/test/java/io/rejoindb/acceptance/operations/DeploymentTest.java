@@ -26,8 +26,8 @@ class DeploymentTest {
   @RegisterExtension final Clusters clusters = new Clusters();
 
   @Test
-  void apiServerAcceptsTheManifestsAndTheRestartHook() throws Exception {
-    List.of("kube-apiserver", "kubectl", "etcd", "curl", "openssl")
+  void apiServerAcceptsTheManifestsAndTheHooks() throws Exception {
+    List.of("kube-apiserver", "kube-scheduler", "kubectl", "etcd", "curl", "jq", "openssl")
         .forEach(ExternalPrograms::requireOnPath);
 
     assertThat(

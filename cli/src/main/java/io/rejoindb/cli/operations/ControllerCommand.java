@@ -8,11 +8,13 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Quantities;
 import io.rejoindb.controller.core.ControllerSettings;
+import io.rejoindb.controller.host.Balancer;
 import io.rejoindb.controller.host.DecisionLog;
 import io.rejoindb.controller.host.LiveSite;
 import io.rejoindb.controller.host.SchedulerHook;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -84,11 +86,26 @@ public final class ControllerCommand implements Callable<Integer> {
           "Never give a replacement a new name. Only for a scheduler whose machines do not start a moved member when they return, such as Kubernetes.")
   boolean keepsNames;
 
+  /**
+   * Relieves hot and full groups with no command. It is off by default, because it would undo
+   * {@code rebalance --empty-group} and {@code --isolate-slot}. Turn it on if you use neither; see
+   * journal/controller.md.
+   */
+  @Option(
+      names = "--rebalance-after",
+      paramLabel = "DURATION",
+      description =
+          "Also run rebalance once a group has been hot or full for this long, such as 30m (default: never).")
+  @Nullable Duration rebalanceDelay;
+
   @Override
   public Integer call() throws InterruptedException {
     checkDuration("--hook-timeout", hookTimeout);
     checkDuration("--interval", interval);
     checkDuration("--replace-after", replacementDelay);
+    if (rebalanceDelay != null) {
+      checkDuration("--rebalance-after", rebalanceDelay);
+    }
     if (maxDownPercent > 100) {
       throw new ConfigException("--max-down must be at most 100, but is " + maxDownPercent);
     }
@@ -100,6 +117,9 @@ public final class ControllerCommand implements Callable<Integer> {
     }
     var _ = hook.listInventory();
     DecisionLog log = new DecisionLog(spec.commandLine().getOut()::println);
+    if (rebalanceDelay != null) {
+      new Balancer(client, log, rebalanceDelay, maxRepairCount, isDryRun).start();
+    }
     new LiveSite(client, hook, log, isDryRun)
         .runController(
             new ControllerSettings(replacementDelay, maxRepairCount, maxDownPercent, keepsNames),

@@ -24,6 +24,7 @@ public final class KubernetesCommand implements Callable<Integer> {
     CLUSTER,
     INIT,
     GATEWAY,
+    CONTROLLER,
     RESTART
   }
 
@@ -33,7 +34,7 @@ public final class KubernetesCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "PART",
       description =
-          "cluster (replicas and witnesses), init (the one-time job), gateway (gateways and their service), or restart (a job for rolling-restart).")
+          "cluster (replicas and witnesses), init (the one-time job), gateway (gateways and their service), controller (two controllers and their rights), or restart (a job for rolling-restart).")
   Part part;
 
   @Option(
@@ -47,7 +48,7 @@ public final class KubernetesCommand implements Callable<Integer> {
       names = "--witness-zone",
       paramLabel = "ZONE",
       description =
-          "The zone that has the witnesses and no replica. Required for a cluster with witnesses.")
+          "A fourth zone, for the witnesses alone. Without it they share the zone whose nodes have the label rejoindb.io/witness-zone.")
   @Nullable String witnessZone;
 
   @Option(
@@ -97,6 +98,7 @@ public final class KubernetesCommand implements Callable<Integer> {
                   storageClass);
           case INIT -> manifests.formatInitJob();
           case GATEWAY -> manifests.formatGateways(gatewayCount, cpu, memory);
+          case CONTROLLER -> manifests.formatController();
           case RESTART -> manifests.formatRestartJob();
         };
     spec.commandLine().getOut().println(text.stripTrailing());

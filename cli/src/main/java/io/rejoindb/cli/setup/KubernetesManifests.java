@@ -38,6 +38,11 @@ public final class KubernetesManifests {
           "\\{name}\\.([a-z][a-z0-9-]*)\\.([a-z0-9-]+)\\.svc(?:\\.[a-z0-9.-]*)?:([0-9]+)");
   private static final Resources WITNESS_RESOURCES = new Resources("100m", "512Mi", "1Gi");
 
+  private static final String ZONE_LABEL = "topology.kubernetes.io/zone";
+
+  /** Only the nodes of the witnesses' zone have it, so it is a topology with that one domain. */
+  private static final String WITNESS_ZONE_LABEL = "rejoindb.io/witness-zone";
+
   /** Kubernetes quantities for one pod. */
   public record Resources(String cpu, String memory, String storage) {}
 
@@ -69,8 +74,10 @@ public final class KubernetesManifests {
   public String formatCluster(
       Resources replicaResources, @Nullable String witnessZone, @Nullable String storageClass) {
     ClusterLayout layout = config.getLayout();
-    if (witnessZone == null && !layout.getAllWitnesses().isEmpty()) {
-      throw new ConfigException("--witness-zone is required, because the cluster has witnesses");
+    boolean sharesWitnessZone = witnessZone == null && layout.witnessesPerGroup() > 0;
+    if (sharesWitnessZone && (layout.groupSize() != 5 || layout.witnessesPerGroup() != 1)) {
+      throw new ConfigException(
+          "--witness-zone is required, because only groups of five with one witness fit three zones");
     }
     // A process's name is that of its StatefulSet followed by its ordinal.
     Map<String, MemberName> lastProcesses = new LinkedHashMap<>();
@@ -88,31 +95,21 @@ public final class KubernetesManifests {
     lastProcesses.forEach((setName, lastProcess) -> {
       boolean isWitness = layout.isWitness(lastProcess);
       Resources resources = isWitness ? WITNESS_RESOURCES : replicaResources;
-      String zoneCondition =
-          witnessZone == null
-              ? "operator: Exists"
-              : "operator: %s, values: [%s]"
-                  .formatted(isWitness ? "In" : "NotIn", quoteText(witnessZone));
-      text.append(
-          fillTemplate(
-              "stateful-set",
-              Map.of(
-                  "NAME",
-                  setName,
-                  "COMMAND",
-                  isWitness ? "witness" : "replica",
-                  "POD_COUNT",
-                  Integer.parseInt(lastProcess.value().substring(setName.length() + 1)) + 1,
-                  "ZONE_CONDITION",
-                  zoneCondition,
-                  "CPU",
-                  quoteText(resources.cpu()),
-                  "MEMORY",
-                  quoteText(resources.memory()),
-                  "STORAGE",
-                  quoteText(resources.storage()),
-                  "STORAGE_CLASS",
-                  storageClass == null ? "null" : quoteText(storageClass))));
+      boolean isSpread = !isWitness && layout.witnessesPerGroup() > 0;
+      Map<String, Object> values = new HashMap<>();
+      values.put("NAME", setName);
+      values.put("COMMAND", isWitness ? "witness" : "replica");
+      values.put("POD_COUNT", ClusterLayout.getMemberIndex(lastProcess) + 1);
+      values.put("ZONE_CONDITION", formatZoneCondition(witnessZone, isWitness));
+      values.put("MIN_ZONE_COUNT", isSpread ? 3 : 1);
+      values.put(
+          "EXCLUSIVE_TOPOLOGY_KEY",
+          isSpread && sharesWitnessZone ? WITNESS_ZONE_LABEL : "kubernetes.io/hostname");
+      values.put("CPU", quoteText(resources.cpu()));
+      values.put("MEMORY", quoteText(resources.memory()));
+      values.put("STORAGE", quoteText(resources.storage()));
+      values.put("STORAGE_CLASS", storageClass == null ? "null" : quoteText(storageClass));
+      text.append(fillTemplate("stateful-set", values));
     });
     return text.toString();
   }
@@ -128,11 +125,29 @@ public final class KubernetesManifests {
   }
 
   String formatRestartJob() {
-    String podNames =
-        config.getLayout().getAllProcesses().stream()
-            .map(name -> quoteText(name.value()))
-            .collect(Collectors.joining(", "));
-    return fillTemplate("rolling-restart", Map.of("POD_NAMES", podNames));
+    return fillTemplate("rolling-restart", Map.of("POD_NAMES", formatProcessNames("")));
+  }
+
+  String formatController() {
+    return fillTemplate(
+        "controller",
+        Map.of(
+            "CLUSTER", config.getLayout().name(),
+            "POD_NAMES", formatProcessNames(""),
+            "CLAIM_NAMES", formatProcessNames("volume-")));
+  }
+
+  private String formatProcessNames(String prefix) {
+    return config.getLayout().getAllProcesses().stream()
+        .map(name -> quoteText(prefix + name))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String formatZoneCondition(@Nullable String witnessZone, boolean isWitness) {
+    return witnessZone == null
+        ? "key: %s, operator: Exists".formatted(isWitness ? WITNESS_ZONE_LABEL : ZONE_LABEL)
+        : "key: %s, operator: %s, values: [%s]"
+            .formatted(ZONE_LABEL, isWitness ? "In" : "NotIn", quoteText(witnessZone));
   }
 
   private void putVolumeSources() {

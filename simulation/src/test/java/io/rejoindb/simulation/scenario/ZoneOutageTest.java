@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.scenario;
 
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
@@ -11,6 +12,8 @@ import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three zones is lost, and the remaining processes restart before the absence timeout. */
 class ZoneOutageTest {
@@ -46,6 +49,48 @@ class ZoneOutageTest {
     environment.loop().runFor(60 * SECOND);
 
     script.requireRole("E", Role.VOTER);
+  }
+
+  @ParameterizedTest(name = "the zone of {0}")
+  @ValueSource(strings = {"AB", "DE", "CW"})
+  void lossOfAZoneStallsWritesForAtMostASecond(String lostNames) {
+    script.createGroup("A");
+
+    script.cutPower(lostNames);
+
+    assertWriteWithinASecond();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"A", "B", "D", "E"})
+  void fourVotersServeWhileOneOfThemRestarts(String name) {
+    stopDuringOutage("CW", name);
+
+    assertWriteWithinASecond();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only four data voters can make the witness absent",
+      withExceptions = AssertionError.class)
+  void threeVotersServeWhileTheirWitnessRestarts() {
+    stopDuringOutage("DE", "W");
+
+    assertWriteWithinASecond();
+  }
+
+  private void stopDuringOutage(String lostNames, String name) {
+    script.createGroup("A");
+    script.partition(lostNames);
+    environment.loop().runFor(5 * SECOND);
+    script.listProcesses(name).getFirst().stop(SECOND / 10);
+    environment.loop().runFor(SECOND / 10);
+  }
+
+  private void assertWriteWithinASecond() {
+    long startTime = environment.loop().getTime();
+    assertThat(script.tryWrite()).isTrue();
+    assertThat(environment.loop().getTime() - startTime).isLessThanOrEqualTo(SECOND);
   }
 
   private void restartAndWrite(String names) {

@@ -26,6 +26,7 @@ spec:
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
           maxSkew: 1
+          minDomains: @MIN_ZONE_COUNT@
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels:
@@ -35,10 +36,15 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             nodeSelectorTerms:
               - matchExpressions:
-                  - {key: topology.kubernetes.io/zone, @ZONE_CONDITION@}
+                  - {@ZONE_CONDITION@}
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  app.kubernetes.io/instance: "@NAME@"
+            # On three zones, this leaves each group one replica in the zone of the witnesses.
+            - topologyKey: @EXCLUSIVE_TOPOLOGY_KEY@
               labelSelector:
                 matchLabels:
                   app.kubernetes.io/instance: "@NAME@"
@@ -91,6 +97,8 @@ kind: PodDisruptionBudget
 metadata: {name: "@NAME@", namespace: "@NAMESPACE@"}
 spec:
   maxUnavailable: 1
+  # No pod of a group without a leader is ready, and the budget would block every drain.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels:
       app.kubernetes.io/instance: "@NAME@"
