@@ -22,10 +22,26 @@ The hook has no action that fences. Giving up a disk is a decision of the site, 
 
 The lowest free index would need a record of which seat each new process is for. The index modulo the group size says that by itself, so a restarted controller continues a replacement, and two choose the same name.
 
+## Three zones on Kubernetes
+
+A group needs two replicas in each of two zones, and one beside its witness. A spread constraint gives 2/2/1, but chooses the light zone freely.
+
+| Option | Verdict |
+| --- | --- |
+| Count the witness in each group's spread constraint | All witness pods have the same labels, so a group would count all of them. |
+| One StatefulSet for each zone of a group | Its pods would not have the members' names. |
+| **Anti-affinity on a label that only the witnesses' zone has** | Chosen. The real scheduler placed ten groups of ten as 2/2/1 with the single replica there. It needs the label on every node of the zone. |
+
+## Slots
+
+The controller only decides when to run `rebalance`. The planner has no record of a group that was emptied for removal or kept for one slot, and would fill it again, so this is off by default.
+`ControllerTest` shows that load moves to an idle group with no violation. The gain in throughput is that of `rebalance`, and was not measured again.
+
 ## Wrong guesses
 
 - The bound seemed to need no rule, since a recovery needs three matching volumes. But a scheduler that restores one of three fenced members from a snapshot supplies the third. The rule counts that member by its machine.
 - With that rule, declarations for two members could still be in transit while the third was fenced and restored under the same DNS name. They now name their recipient's generation.
+- A mass failure first counted every machine that is down. On a small site, one dead machine whose members were long replaced would then have paused the repair of the next.
 - Retiring the old name seemed to be housekeeping. A recovery that lacks a volume waits for every listed name, so a name left on a dead machine blocks the next cold restart.
 - The first random seeds demanded convergence whenever at most two members were fenced. Two kinds of run cannot have it. A fenced machine that returns erased before the recovery takes the hook's confirmation with it.
   And where an address names no machine, a member with one fenced and one other volume is ambiguous. Both wait for an operator; the simulator counts them.

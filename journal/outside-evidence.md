@@ -73,6 +73,18 @@ The published figure for power cuts with two trusted witnesses was 0.2 s, and is
 The rest is probably older: with a member and a witness down, two waits of 3 s outlast the model's window of 5 s. That was not checked on the earlier build.
 
 Still open: a group with three data members and its witness stalls while the witness restarts. Demoting the witness takes four data voters. A step that the witness itself acknowledges would avoid that.
+Going from voter to absent in one entry is unsafe: a later leader that has the entry could commit on three members while the witness still vouches for the membership before it.
+It would take a new role, a witness that votes but vouches for nothing, in the log, on the wire and in the recovery's rules. The witness could then not return before a fourth data voter. That is not built, and `ZoneOutageTest` has the expected failure.
+
+`ZoneOutageRollTest` pauses one zone of two groups, and then restarts every other process in turn under checked load. One run each, on four cores of a busy machine, with no failed request and no violation:
+
+| Lost zone | Longest write stall at the loss | In the roll |
+| --- | --- | --- |
+| One replica and the witness | 84 ms | 121 ms |
+| Two replicas | 457 ms | 2,604 ms |
+| The other two replicas | 463 ms | 2,571 ms |
+
+The target of 1 s holds for the loss, and for the roll only where four replicas remain. With three, no protocol can commit while one restarts, so the stall is a process's start and a recovery. `rolling-restart` waits instead.
 
 ## A second reading of the limits
 

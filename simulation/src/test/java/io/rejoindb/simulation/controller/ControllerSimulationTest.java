@@ -3,6 +3,7 @@ package io.rejoindb.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.Placement;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -65,6 +66,44 @@ class ControllerSimulationTest {
     environment.loop().runFor(20 * EventLoop.SECOND);
 
     machines.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The inventory has lost the fence", withExceptions = Violation.class)
+  void recoversAlthoughTheFencedMachineHasReturnedErased() {
+    Machines machines = createKubernetesMachines();
+    Machines.ALL.forEach(machines::cutPower);
+    machines.fence(Machines.ALL.get(1));
+    Machines.ALL.forEach(machines::bringUp);
+
+    new SimulatedSite(machines).restart();
+
+    machines.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No address shows which volume has the generation",
+      withExceptions = Violation.class)
+  void recoversAlthoughTheFencedMemberHasAnEarlierVolume() {
+    Machines machines = createKubernetesMachines();
+    Placement.Machine lostMachine = Machines.ALL.get(7);
+    machines.cutPower(Machines.ALL.get(1));
+    MemberName name = machines.listAssignedNames(Machines.ALL.get(1)).getFirst();
+    machines.moveMember(name, lostMachine, machines.getGroup().cluster().createVolume());
+    assertThat(machines.waitUntilConverged()).isTrue();
+    Machines.ALL.forEach(machines::cutPower);
+    machines.fence(lostMachine);
+    Machines.ALL.stream().filter(other -> !other.equals(lostMachine)).forEach(machines::bringUp);
+
+    new SimulatedSite(machines).restart();
+
+    machines.requireConvergence();
+  }
+
+  private static Machines createKubernetesMachines() {
+    return new Machines(
+        Environment.create(0, Trace.Output.NONE), Machines.Kind.KUBERNETES, 0, Checkers.Scope.ALL);
   }
 
   private static RunResult runSeed(long seed) {
