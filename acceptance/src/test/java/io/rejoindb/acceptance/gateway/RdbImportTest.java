@@ -1,19 +1,18 @@
 package io.rejoindb.acceptance.gateway;
 
-import java.util.Arrays;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
-import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 /** Imports the snapshot of a real Valkey, and reads it through a gateway. */
 class RdbImportTest {
@@ -42,38 +41,88 @@ class RdbImportTest {
 
   @Test
   void importListsWhatDoesNotFitAndWritesTheRestOnlyOnRequest() throws Exception {
-    assumeTrue("true".equals(System.getenv("CI")) || runScript("valkey-server --version | grep v=9", Cli.ROOT) == 0, "valkey-server 9 is not on the PATH");
+    assumeTrue(
+        "true".equals(System.getenv("CI"))
+            || runScript("valkey-server --version | grep v=9", Cli.ROOT) == 0,
+        "valkey-server 9 is not on the PATH");
     Path directory = clusters.createDirectory();
     assertThat(runScript(SCRIPT, directory)).isZero();
     Path snapshot = directory.resolve("dump.rdb");
     byte[] bytes = Files.readAllBytes(snapshot);
-    Path truncated = Files.write(directory.resolve("truncated.rdb"), Arrays.copyOf(bytes, bytes.length / 2));
+    Path truncated =
+        Files.write(directory.resolve("truncated.rdb"), Arrays.copyOf(bytes, bytes.length / 2));
     bytes[bytes.length - 1] ^= 1;
     Path damaged = Files.write(directory.resolve("damaged.rdb"), bytes);
-    LocalCluster cluster = clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Clusters.STABLE_LEADER));
-    TextConnection client = clusters.closeLater(new TextConnection(cluster.startGateway("--namespace=jobs")));
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Clusters.STABLE_LEADER));
+    TextConnection client =
+        clusters.closeLater(new TextConnection(cluster.startGateway("--namespace=jobs")));
     Path progress = clusters.createDirectory();
 
     Cli.Result dryRun = runImport(cluster, progress, "--dry-run", snapshot);
     assertThat(dryRun.exitCode()).isEqualTo(1);
-    assertThat(dryRun.output()).contains("hash 1, list 1, stream 1, string 1. Unsupported: 3", "\"long\"", "\"expiring\"", "\"ranking\" in database 3");
-    assertThat(runImport(cluster, progress, "--namespace=jobs", snapshot).errorOutput()).contains("Unsupported: 2", "nothing was imported");
-    assertThat(runImport(cluster, progress, "--skip-unsupported", truncated).errorOutput()).contains("cut short");
-    assertThat(runImport(cluster, progress, "--skip-unsupported", damaged).errorOutput()).contains("checksum is wrong");
+    assertThat(dryRun.output())
+        .contains(
+            "hash 1, list 1, stream 1, string 1. Unsupported: 3",
+            "\"long\"",
+            "\"expiring\"",
+            "\"ranking\" in database 3");
+    assertThat(runImport(cluster, progress, "--namespace=jobs", snapshot).errorOutput())
+        .contains("Unsupported: 2", "nothing was imported");
+    assertThat(runImport(cluster, progress, "--skip-unsupported", truncated).errorOutput())
+        .contains("cut short");
+    assertThat(runImport(cluster, progress, "--skip-unsupported", damaged).errorOutput())
+        .contains("checksum is wrong");
     assertThat(client.call("DBSIZE")).isEqualTo("0");
 
-    assertThat(runImport(cluster, progress, "--namespace=jobs", "--skip-unsupported", snapshot).output()).contains("5 written");
+    assertThat(
+            runImport(cluster, progress, "--namespace=jobs", "--skip-unsupported", snapshot)
+                .output())
+        .contains("5 written");
 
-    assertThat(client.sendPipeline("DBSIZE", "PEXPIRETIME order", "LINDEX list 17000", "HLEN hash", "XPENDING stream workers", "XADD stream 300-* a b", "SELECT 3", "ZSCORE ranking member"))
-        .containsExactly("4", "4000000000000", "17001", "20000", "[2, 1-0, 2-0, [[first, 2]]]", "300-1", "OK", "1.5");
+    assertThat(
+            client.sendPipeline(
+                "DBSIZE",
+                "PEXPIRETIME order",
+                "LINDEX list 17000",
+                "HLEN hash",
+                "XPENDING stream workers",
+                "XADD stream 300-* a b",
+                "SELECT 3",
+                "ZSCORE ranking member"))
+        .containsExactly(
+            "4",
+            "4000000000000",
+            "17001",
+            "20000",
+            "[2, 1-0, 2-0, [[first, 2]]]",
+            "300-1",
+            "OK",
+            "1.5");
     assertThat(progress).isEmptyDirectory();
   }
 
-  private static Cli.Result runImport(LocalCluster cluster, Path progress, Object... arguments) throws Exception {
-    return Cli.run(Stream.concat(Stream.of("import", "--config", cluster.getConfig().getFile(), "--progress-directory", progress), Stream.of(arguments)).toArray());
+  private static Cli.Result runImport(LocalCluster cluster, Path progress, Object... arguments)
+      throws Exception {
+    return Cli.run(
+        Stream.concat(
+                Stream.of(
+                    "import",
+                    "--config",
+                    cluster.getConfig().getFile(),
+                    "--progress-directory",
+                    progress),
+                Stream.of(arguments))
+            .toArray());
   }
 
   private static int runScript(String script, Path directory) throws Exception {
-    return new ProcessBuilder("timeout", "60", "bash", "-c", script).directory(directory.toFile()).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+    return new ProcessBuilder("timeout", "60", "bash", "-c", script)
+        .directory(directory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
   }
 }

@@ -35,9 +35,6 @@ public interface DiskFile extends Closeable {
    */
   void sync() throws IOException;
 
-  /** Starts to send the written data to the device. It neither waits nor makes it durable. */
-  default void startWriteback() throws IOException {}
-
   /**
    * Syncs this file and {@code other} in no particular order, with one flush of the device where
    * that is possible. Since its last sync, {@code other} has only overwritten synced blocks.

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class LocalFile implements DiskFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
   private static final int SEEK_END = 2;
-  private static final int START_WRITEBACK = 2;
   private static final int START_AND_AWAIT_WRITEBACK = 7;
   private static final int STATFS_BYTES = 256;
 
@@ -132,15 +131,9 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void startWriteback() throws IOException {
-    if (sharesFlush()) {
-      callSync(SystemCall.SYNC_FILE_RANGE, START_WRITEBACK);
-    }
-  }
-
-  @Override
   public void syncWith(DiskFile other) throws IOException {
     if (other instanceof LocalFile local && local.sharesFlush()) {
+      // There is nothing to wait for, unless the file system has ignored O_DIRECT.
       local.callSync(SystemCall.SYNC_FILE_RANGE, START_AND_AWAIT_WRITEBACK);
     } else {
       other.sync();

@@ -145,9 +145,9 @@ final class NewestSegmentFile implements Closeable {
 
   /** The file gets its full length at once, so that no later write changes its metadata. */
   private DiskFile openForWriting() throws IOException {
-    DiskFile file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.WRITE);
+    DiskFile file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.DIRECT_WRITE);
     writableFile = file;
-    long sizeBytes = file.size();
+    long sizeBytes = file.size() / options.blockSize() * options.blockSize();
     if (sizeBytes == 0) {
       disk.syncDirectory(directory);
     }
@@ -171,7 +171,6 @@ final class NewestSegmentFile implements Closeable {
     } catch (DiskFullException _) {
       return false;
     }
-    file.startWriteback();
     return true;
   }
 
