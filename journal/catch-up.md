@@ -130,3 +130,14 @@ with the request that the change feed uses. They are thus the leader's own, and 
 - One request is pending at a time, because it names the position after which it starts. Its size adapts, so that a response occupies the source's link for about 10 ms.
 - A source does not retain its log for the learner. After one timeout the leader, which does, sends the rest. That also covers a learner of 0.2.0, which is sent no offer.
 - A voter that lags is still served by the leader, whose throttle counts the bytes that it has sent.
+
+Five JVM replicas and a witness on four vCPUs of a busy AMD EPYC VM, on tmpfs, had 8 concurrent writes of 32 KiB. A member that lacked 25 MiB then copied the log through a link of 16 MiB/s.
+The builds ran alternately, for 5 s, without a failed request or a violation. The two changes were measured together, but the leader's link was not limited, so the gain is that of the commits that no longer wait.
+
+| | Before | After |
+| --- | --- | --- |
+| Steady write p99, ms | 23.0, 19.2, 16.6 | 21.6, 19.5, 19.1 |
+| Write p99 during the copy, ms | 45.1, 43.8, 49.9 | 27.6, 25.7, 29.1 |
+| Writes/s during the copy | 366, 366, 365 | 1,000, 1,162, 953 |
+
+With 32 concurrent writes, those CPUs gave a p99 of about 90 ms without any copy, so that load was not compared.

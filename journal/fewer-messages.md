@@ -18,7 +18,7 @@ A profile of the native core threads has 52% in the kernel, and no Java method a
 | **The same, only while the leader's machine is saturated** | Chosen |
 | Ask the witness at once while no data voter is spare | Built and rejected: 1 to 4% of the p99, for up to one witness sync per write |
 
-EXPERIMENT has the last four behind environment variables, and its successor removes it.
+Commit 3ad97aae has the batches, the pacing and the earlier witness behind environment variables, and e3202226 removes them.
 
 ## Reads need the witness's share of the quorum
 
