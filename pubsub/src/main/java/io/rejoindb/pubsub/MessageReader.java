@@ -8,23 +8,22 @@ import io.rejoindb.client.SlotKeys;
 import io.rejoindb.commands.channel.ChannelMessage;
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.ServedRange;
-import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Reads the messages of the groups that own some slots, each in the order of its log. It follows
- * the slots when they move, and reports a gap unless it can prove that it has missed no message.
- * Confined to its host's loop.
+ * Reads the messages of the groups that own some slots, each in the order of its log. It goes on
+ * reading a group that loses them, also reads each group that gets them, and reports a gap unless
+ * it can prove that it has missed no message. Confined to its host's loop.
  */
 final class MessageReader {
   /** Without a wake-up, each group is read this often, which keeps its position recent. */
@@ -34,6 +33,8 @@ final class MessageReader {
 
   /** A search's reply is used only if it arrives within this time, which its age includes. */
   private static final long MAX_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int ANY_GROUP = -1;
 
   private final EngineHost host;
   private final byte[] prefix;
@@ -47,8 +48,8 @@ final class MessageReader {
   /** The presumed owners, or {@link RoutingEngine#UNKNOWN_GROUP}, of the searches in flight. */
   private final Set<Integer> searchedGroups = new HashSet<>();
 
-  /** For each slot, the latest epoch that a group has reported. */
-  private final long[] epochs = new long[HashSlots.SLOT_COUNT];
+  /** The groups without a reader that have got a followed slot, and a time before they did. */
+  private final Map<Integer, Long> handoffNanosByGroup = new HashMap<>();
 
   private RoutingEngine engine;
   private boolean isClosed;
@@ -118,7 +119,7 @@ final class MessageReader {
 
   private void runTick() {
     schedule(TICK_NANOS, this::runTick);
-    readersByGroup.values().stream().filter(reader -> !reader.isRetired).forEach(GroupReader::read);
+    readersByGroup.values().forEach(GroupReader::read);
     listener.onTick();
   }
 
@@ -157,75 +158,120 @@ final class MessageReader {
   private void searchOwner(int slot, int groupHint) {
     long startNanos = host.getNanos();
     // A slot may also have left a group that has not reported that yet.
-    long sinceNanos = lossNanos.orElse(startNanos);
-    for (GroupReader reader : readersByGroup.values()) {
-      if (!reader.servedSlots.isEmpty() && reader.confirmedNanos - sinceNanos < 0) {
-        sinceNanos = reader.confirmedNanos;
-      }
-    }
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - sinceNanos + MAX_SEARCH_NANOS) + 1;
+    long sinceNanos =
+        LongStream.concat(
+                lossNanos.stream(),
+                readersByGroup.values().stream()
+                    .filter(reader -> reader.servedSlots.intersects(followedSlots))
+                    .mapToLong(reader -> reader.confirmedNanos))
+            .reduce(startNanos, MessageReader::selectEarlier);
     var _ =
         engine.submit(
-            encodeCommand("START", SlotKeys.getKey(slot), encodeWord(ageMillis)),
+            encodeStart(slot, ANY_GROUP, startNanos - sinceNanos),
             slot,
             false,
-            reply -> runUnlessClosed(() -> finishSearch(slot, groupHint, startNanos, reply)));
+            reply ->
+                runUnlessClosed(() -> {
+                  searchedGroups.remove(groupHint);
+                  MessageStart start =
+                      reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
+                  if (start == null
+                      || !start.servedSlots().get(slot)
+                      || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
+                    scheduleSearch();
+                  }
+                }));
   }
 
-  private void finishSearch(int slot, int groupHint, long startNanos, Reply reply) {
-    searchedGroups.remove(groupHint);
-    MessageStart start = reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
-    BitSet servedSlots = ServedRange.listSlots(start == null ? List.of() : start.ranges());
-    if (start == null || !servedSlots.get(slot)) {
-      scheduleSearch();
+  /** Starts to read a group that has got a slot after {@code sinceNanos}, and may have lost it. */
+  private void followHandoff(int slot, int groupId, long sinceNanos) {
+    if (!readersByGroup.containsKey(groupId)) {
+      boolean isRequested = handoffNanosByGroup.containsKey(groupId);
+      handoffNanosByGroup.merge(groupId, sinceNanos, MessageReader::selectEarlier);
+      if (!isRequested) {
+        requestHandoff(slot, groupId);
+      }
+    }
+  }
+
+  private void requestHandoff(int slot, int groupId) {
+    Long sinceNanos = handoffNanosByGroup.get(groupId);
+    if (sinceNanos == null) {
       return;
     }
-    if (!tryRecordEpochs(start.ranges())) {
-      listener.onGap();
-      return;
-    }
+    long startNanos = host.getNanos();
+    engine.submitToGroup(
+        encodeStart(slot, groupId, startNanos - sinceNanos),
+        slot,
+        groupId,
+        reply ->
+            runUnlessClosed(() -> {
+              if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
+                handoffNanosByGroup.remove(groupId);
+              } else if (reply instanceof Reply.SimpleError
+                  || !tryAddGroup(MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
+                schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
+              }
+            }));
+  }
+
+  /**
+   * Returns false if {@code start} must be requested again.
+   *
+   * @param sinceNanos the time from which its request has asked for messages
+   * @param startNanos the time of that request
+   */
+  private boolean tryAddGroup(MessageStart start, int slot, long sinceNanos, long startNanos) {
     GroupReader reader = readersByGroup.get(start.groupId());
-    if (reader == null || reader.isRetired) {
-      boolean hasMovedSlots = servedSlots.intersects(followedSlots);
-      if (hasMovedSlots && host.getNanos() - startNanos > MAX_SEARCH_NANOS) {
-        scheduleSearch();
-        return;
+    if (reader == null) {
+      Long handoffNanos = handoffNanosByGroup.get(start.groupId());
+      boolean hasMovedSlots = handoffNanos != null || start.servedSlots().intersects(followedSlots);
+      if ((hasMovedSlots && host.getNanos() - startNanos > MAX_SEARCH_NANOS)
+          || (handoffNanos != null && handoffNanos - sinceNanos < 0)) {
+        return false;
       }
       if (hasMovedSlots && start.earlierIndex() == MessageStart.UNKNOWN_INDEX) {
         listener.onGap();
-        return;
+        return true;
       }
-      long index = hasMovedSlots ? start.earlierIndex() : start.committedIndex();
-      if (reader != null) {
-        engine.removeWaiter(reader.wakeId);
-        index =
-            reader.historyId.equals(start.historyId()) ? Math.max(index, reader.lastIndex) : index;
-      }
-      reader = new GroupReader(start, slot, index);
-      reader.confirmedNanos = startNanos;
+      reader =
+          new GroupReader(
+              start, slot, hasMovedSlots ? start.earlierIndex() : start.committedIndex());
+      reader.confirmedNanos = hasMovedSlots ? sinceNanos : startNanos;
       readersByGroup.put(start.groupId(), reader);
+      handoffNanosByGroup.remove(start.groupId());
     }
-    reader.servedSlots.or(servedSlots);
+    reader.servedSlots.or(start.servedSlots());
     reader.read();
     searchOwners();
-  }
-
-  /** Returns false if a followed slot has meanwhile had an owner that may not have been read. */
-  private boolean tryRecordEpochs(List<ServedRange> ranges) {
-    for (ServedRange range : ranges) {
-      for (int slot = range.first(); slot <= range.last(); slot++) {
-        if (followedSlots.get(slot) && range.epoch() > epochs[slot] + 1) {
-          return false;
-        }
-        epochs[slot] = Math.max(epochs[slot], range.epoch());
-      }
-    }
     return true;
   }
 
-  private static byte[][] encodeCommand(String subcommand, byte[]... arguments) {
+  private static long selectEarlier(long firstNanos, long secondNanos) {
+    return firstNanos - secondNanos < 0 ? firstNanos : secondNanos;
+  }
+
+  private static boolean hasCode(Reply reply, String code) {
+    return reply instanceof Reply.SimpleError error && error.code().equals(code);
+  }
+
+  private static byte[][] encodeStart(int slot, int groupId, long ageNanos) {
+    return encodeCommand(
+        "START",
+        slot,
+        groupId,
+        encodeWord(TimeUnit.NANOSECONDS.toMillis(ageNanos + MAX_SEARCH_NANOS) + 1));
+  }
+
+  private static byte[][] encodeCommand(
+      String subcommand, int slot, int groupId, byte[]... arguments) {
     return Stream.concat(
-            Stream.of(encodeWord("RJ.MESSAGES"), encodeWord(subcommand)), Stream.of(arguments))
+            Stream.of(
+                encodeWord("RJ.MESSAGES"),
+                encodeWord(subcommand),
+                SlotKeys.getKey(slot),
+                encodeWord(groupId)),
+            Stream.of(arguments))
         .toArray(byte[][]::new);
   }
 
@@ -235,21 +281,20 @@ final class MessageReader {
 
   /** Reads one group, with one call at a time. */
   private final class GroupReader {
-    final int groupId;
-    final String historyId;
-    final int slot;
     BitSet servedSlots = new BitSet();
 
-    /** A time after which the group still had {@link #servedSlots}. */
+    /** What the group had committed at this time has been read. */
     long confirmedNanos;
 
-    long lastIndex;
-    String wakeId = "";
+    private final int groupId;
+    private final String historyId;
+    private final int slot;
+    private long lastIndex;
+    private String wakeId = "";
 
-    /** Whether all its messages are read, and it has no needed slot. */
-    boolean isRetired;
+    /** Whether the last reply covered all the group's commits, and showed no needed slot. */
+    private boolean isDrained;
 
-    private List<ServedRange> ranges = List.of();
     private boolean isReading;
     private boolean isReadDue;
 
@@ -269,7 +314,7 @@ final class MessageReader {
 
     void read() {
       isReadDue = isReading;
-      if (isReading || isRetired) {
+      if (isReading) {
         return;
       }
       isReading = true;
@@ -277,8 +322,8 @@ final class MessageReader {
       engine.submitToGroup(
           encodeCommand(
               "READ",
-              SlotKeys.getKey(slot),
-              encodeWord(groupId),
+              slot,
+              groupId,
               encodeWord(historyId),
               encodeWord(lastIndex),
               prefix,
@@ -290,40 +335,48 @@ final class MessageReader {
 
     private void finishRead(long startNanos, Reply reply) {
       isReading = false;
-      if (reply instanceof Reply.SimpleError error) {
-        if (error.code().equals(MessageBatch.GAP_CODE) || error.code().equals("ROLLEDBACK")) {
-          listener.onGap();
-        } else {
-          // Its slots may be given to another group while it is down.
-          updateSlots(new BitSet(), confirmedNanos);
-        }
-        return;
+      boolean isRemoved = hasCode(reply, MessageBatch.REMOVED_CODE);
+      if (isRemoved && isDrained) {
+        engine.removeWaiter(wakeId);
+        readersByGroup.remove(groupId);
+      } else if (isRemoved
+          || hasCode(reply, MessageBatch.GAP_CODE)
+          || hasCode(reply, "ROLLEDBACK")) {
+        listener.onGap();
+      } else if (reply instanceof Reply.SimpleError) {
+        // A ballot may give its slots to another group while it is down.
+        updateSlots(new BitSet());
+      } else {
+        takeBatch(MessageBatch.parseReply(reply), startNanos);
       }
-      MessageBatch batch = MessageBatch.parseReply(reply);
+    }
+
+    private void takeBatch(MessageBatch batch, long startNanos) {
       batch.messages().forEach(listener::onMessage);
       lastIndex = batch.lastIndex();
-      if (!batch.ranges().equals(ranges) && !tryRecordEpochs(batch.ranges())) {
-        listener.onGap();
-        return;
+      for (MessageBatch.Handoff handoff : batch.handoffs()) {
+        int movedSlot = followedSlots.nextSetBit(handoff.firstSlot());
+        if (movedSlot >= 0 && movedSlot <= handoff.lastSlot()) {
+          followHandoff(movedSlot, handoff.recipientId(), confirmedNanos);
+        }
       }
-      ranges = batch.ranges();
-      BitSet slots = ServedRange.listSlots(ranges);
-      isRetired = batch.isComplete() && !slots.intersects(neededSlots) && !isReadDue;
-      updateSlots(isRetired ? new BitSet() : slots, startNanos);
+      isDrained = batch.isComplete() && !batch.servedSlots().intersects(neededSlots);
+      updateSlots(batch.servedSlots());
+      confirmedNanos = batch.isComplete() ? startNanos : confirmedNanos;
       if (isReadDue) {
         read();
       }
     }
 
-    private void updateSlots(BitSet slots, long startNanos) {
+    private void updateSlots(BitSet slots) {
       if (!slots.equals(servedSlots)) {
-        if (lossNanos.isEmpty() || confirmedNanos - lossNanos.getAsLong() < 0) {
-          lossNanos = OptionalLong.of(confirmedNanos);
+        if (servedSlots.intersects(followedSlots)) {
+          lossNanos =
+              OptionalLong.of(selectEarlier(confirmedNanos, lossNanos.orElse(confirmedNanos)));
         }
         servedSlots = slots;
         searchOwners();
       }
-      confirmedNanos = startNanos;
     }
   }
 }

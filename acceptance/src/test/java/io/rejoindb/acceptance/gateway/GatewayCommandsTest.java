@@ -7,6 +7,8 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.commands.script.Script;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
@@ -146,6 +148,20 @@ class GatewayCommandsTest {
         .endsWith("[1, 1]");
     assertThat(List.of(inside.readReply(), direct.readReply()))
         .containsExactly("[message, a, 4]", "[pmessage, *a, {jobs}:0:a, 4]");
+
+    // The slots of a and of the namespace change their groups, and one group its leader.
+    for (String group : List.of("0", "1")) {
+      String slots =
+          HashSlots.computeSlot("a".getBytes(UTF_8))
+              + ","
+              + HashSlots.computeSlot("jobs".getBytes(UTF_8));
+      Cli.assertSucceeds(
+          "move-slots", "--config", cluster.getConfig().getFile(), "--slots", slots, "--to", group);
+    }
+    cluster.getProcess(cluster.waitForLeader(new GroupId(1))).kill();
+    publisher.sendPipeline("PUBLISH a moved", "PUBLISH {jobs}:0:a moved");
+    assertThat(List.of(subscriber.readReply(), inside.readReply()))
+        .containsOnly("[message, a, moved]");
 
     assertThat(
             subscriber.sendPipeline("UNSUBSCRIBE", "RESET", "PUBLISH a 5", "PUBSUB SHARDCHANNELS"))

@@ -1,28 +1,53 @@
 package io.rejoindb.commands.channel;
 
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.SlotRanges;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
  * The reply to {@code RJ.MESSAGES READ}.
  *
- * @param ranges those of the group, at an index that {@code isComplete} refers to
+ * @param servedSlots those of the group, at an index that {@code isComplete} refers to
  * @param lastIndex the log index up to which {@code messages} are complete
  * @param isComplete whether that covers all that the group had committed
  */
 public record MessageBatch(
-    List<ServedRange> ranges, long lastIndex, boolean isComplete, List<ChannelMessage> messages) {
+    BitSet servedSlots,
+    long lastIndex,
+    boolean isComplete,
+    List<Handoff> handoffs,
+    List<ChannelMessage> messages) {
   /** The code of the error for a position whose later messages are no longer known. */
   public static final String GAP_CODE = "MESSAGESLOST";
 
-  private static final int HEADER_FIELD_COUNT = 3;
+  /** The code of the error for a group that no longer exists. */
+  public static final String REMOVED_CODE = "GROUPREMOVED";
+
+  private static final int HEADER_FIELD_COUNT = 4;
+
+  /** The group has released the slots up to and including {@code lastSlot} to another. */
+  public record Handoff(int firstSlot, int lastSlot, int recipientId) {
+    Reply toReply() {
+      return Reply.array(
+          Reply.integer(firstSlot), Reply.integer(lastSlot), Reply.integer(recipientId));
+    }
+
+    static Handoff parseReply(Reply reply) {
+      int[] numbers =
+          ((Reply.Array) reply)
+              .elements().stream().mapToInt(each -> (int) ((Reply.Int) each).value()).toArray();
+      return new Handoff(numbers[0], numbers[1], numbers[2]);
+    }
+  }
 
   public Reply toReply() {
     List<Reply> fields = new ArrayList<>();
-    fields.add(ServedRange.formatRanges(ranges));
+    fields.add(Reply.bulk(SlotRanges.formatSlots(servedSlots)));
     fields.add(Reply.integer(lastIndex));
     fields.add(Reply.integer(isComplete ? 1 : 0));
+    fields.add(Reply.array(handoffs.stream().map(Handoff::toReply).toList()));
     for (ChannelMessage message : messages) {
       fields.add(Reply.integer(message.isSharded() ? 1 : 0));
       fields.add(Reply.bulk(message.channel()));
@@ -42,9 +67,10 @@ public record MessageBatch(
               ((Reply.Bulk) fields.get(index + 2)).toBytes()));
     }
     return new MessageBatch(
-        ServedRange.parseRanges(fields.get(0)),
+        SlotRanges.parseSlots(((Reply.Bulk) fields.get(0)).toText()),
         ((Reply.Int) fields.get(1)).value(),
         ((Reply.Int) fields.get(2)).value() == 1,
+        ((Reply.Array) fields.get(3)).elements().stream().map(Handoff::parseReply).toList(),
         messages);
   }
 }

@@ -1,6 +1,8 @@
 package io.rejoindb.commands.channel;
 
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.feed.SlotRanges;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -10,18 +12,14 @@ import java.util.List;
  * @param earlierIndex precedes the messages of the requested age, or is {@link #UNKNOWN_INDEX}
  */
 public record MessageStart(
-    int groupId,
-    String historyId,
-    List<ServedRange> ranges,
-    long committedIndex,
-    long earlierIndex) {
+    int groupId, String historyId, BitSet servedSlots, long committedIndex, long earlierIndex) {
   public static final long UNKNOWN_INDEX = -1;
 
   public Reply toReply() {
     return Reply.array(
         Reply.integer(groupId),
         Reply.bulk(historyId),
-        ServedRange.formatRanges(ranges),
+        Reply.bulk(SlotRanges.formatSlots(servedSlots)),
         Reply.integer(committedIndex),
         Reply.integer(earlierIndex));
   }
@@ -31,7 +29,7 @@ public record MessageStart(
     return new MessageStart(
         (int) ((Reply.Int) fields.get(0)).value(),
         ((Reply.Bulk) fields.get(1)).toText(),
-        ServedRange.parseRanges(fields.get(2)),
+        SlotRanges.parseSlots(((Reply.Bulk) fields.get(2)).toText()),
         ((Reply.Int) fields.get(3)).value(),
         ((Reply.Int) fields.get(4)).value());
   }

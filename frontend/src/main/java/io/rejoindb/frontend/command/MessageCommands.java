@@ -2,7 +2,6 @@ package io.rejoindb.frontend.command;
 
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.ServedRange;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.connection.command.LocalCommand;
@@ -16,9 +15,9 @@ import io.rejoindb.records.execution.session.CommittedState;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,75 +33,78 @@ final class MessageCommands {
 
   private MessageCommands() {}
 
+  /** Answers at the leader of the group that the command names. */
+  private interface Handler {
+    Reply execute(ClientState client, CommittedState state, Arguments arguments);
+  }
+
   static List<LocalCommand<ClientState>> createCommands() {
     return List.of(
-        createCommand("start", 4, MessageCommands::executeStart),
+        createCommand("start", 5, MessageCommands::executeStart),
         createCommand("read", 8, MessageCommands::executeRead));
   }
 
-  private static LocalCommand<ClientState> createCommand(
-      String name, int arity, BiFunction<ClientState, Arguments, Reply> handler) {
+  private static LocalCommand<ClientState> createCommand(String name, int arity, Handler handler) {
     return LocalCommand.create(
         "rj.messages|" + name,
         arity,
         LocalCommand.Kind.NO_TRANSACTION,
         (client, words) -> {
           try {
-            return handler.apply(client, new Arguments("rj.messages", words.values()));
+            return routeCommand(client, new Arguments("rj.messages", words.values()), handler);
           } catch (CommandException failure) {
             return failure.toReply();
           }
         });
   }
 
-  /** {@code RJ.MESSAGES START key age-milliseconds}. */
-  private static Reply executeStart(ClientState client, Arguments arguments) {
+  /** A negative group stands for the owner of the key. */
+  private static Reply routeCommand(ClientState client, Arguments arguments, Handler handler) {
     Topology topology = client.getContext().topology();
     int slot = HashSlots.computeSlot(arguments.getBytes(2));
-    GroupId owner = topology.getSlotMap().getOwner(slot);
-    if (!topology.acceptsSlot(slot)) {
-      return client.getGroupRedirects().createRedirect(slot, owner);
+    long groupId = arguments.getLong(3);
+    if (groupId >= Math.max(topology.getGroupIdLimit(), topology.getLayout().getGroupIdLimit())) {
+      return NOT_READY;
+    }
+    GroupId group =
+        groupId >= 0
+            ? new GroupId((int) groupId)
+            : topology.acceptsSlot(slot)
+                ? topology.getOwnGroup()
+                : topology.getSlotMap().getOwner(slot);
+    if (!group.equals(topology.getOwnGroup())) {
+      return groupId >= 0 && topology.getLayout().isRemoved(group)
+          ? Reply.error(MessageBatch.REMOVED_CODE + " group " + group + " was removed")
+          : client.getGroupRedirects().createRedirect(slot, group);
     }
     CommittedState state = findServingState(client);
-    if (state == null) {
-      return redirectToLeader(client, slot);
-    }
-    List<ServedRange> ranges = listRanges(state);
-    long ageNanos = TimeUnit.MILLISECONDS.toNanos(arguments.getLong(3));
+    return state == null
+        ? redirectToLeader(client, slot)
+        : handler.execute(client, state, arguments);
+  }
+
+  /** {@code RJ.MESSAGES START key group age-milliseconds}. */
+  private static Reply executeStart(ClientState client, CommittedState state, Arguments arguments) {
+    long ageNanos = TimeUnit.MILLISECONDS.toNanos(arguments.getLong(4));
     return new MessageStart(
-            topology.getOwnGroup().value(),
+            client.getContext().topology().getOwnGroup().value(),
             state.getHistory().id().toString(),
-            ranges,
+            listServedSlots(state),
             state.getIndex().value(),
             client.getContext().requests().getMessageLog().findIndexBefore(ageNanos))
         .toReply();
   }
 
   /** {@code RJ.MESSAGES READ key group history-id index prefix wake-id}. */
-  private static Reply executeRead(ClientState client, Arguments arguments) {
-    Topology topology = client.getContext().topology();
-    int slot = HashSlots.computeSlot(arguments.getBytes(2));
-    long groupId = arguments.getLong(3);
-    if (groupId < 0
-        || groupId >= topology.getGroupIdLimit()
-        || arguments.getBytes(7).length > MAX_WAKE_ID_LENGTH) {
+  private static Reply executeRead(ClientState client, CommittedState state, Arguments arguments) {
+    if (arguments.getBytes(7).length > MAX_WAKE_ID_LENGTH) {
       throw Arguments.createSyntaxError();
-    }
-    GroupId group = new GroupId((int) groupId);
-    if (!group.equals(topology.getOwnGroup())) {
-      return topology.getLayout().isRemoved(group)
-          ? GAP
-          : client.getGroupRedirects().createOneTimeRedirect(slot, group);
-    }
-    CommittedState state = findServingState(client);
-    if (state == null) {
-      return redirectToLeader(client, slot);
     }
     if (!arguments.getText(4).equals(state.getHistory().id().toString())) {
       return GAP;
     }
     // Read first, so that the committed index covers the loss of a slot.
-    List<ServedRange> ranges = listRanges(state);
+    BitSet servedSlots = listServedSlots(state);
     long committedIndex = state.getIndex().value();
     if (arguments.getLong(5) > committedIndex) {
       return NOT_READY;
@@ -120,7 +122,11 @@ final class MessageCommands {
     return read == null
         ? GAP
         : new MessageBatch(
-                ranges, read.lastIndex(), read.lastIndex() >= committedIndex, read.messages())
+                servedSlots,
+                read.lastIndex(),
+                read.lastIndex() >= committedIndex,
+                read.handoffs(),
+                read.messages())
             .toReply();
   }
 
@@ -130,11 +136,11 @@ final class MessageCommands {
     return session != null && state != null && state.findOwnership() != null ? state : null;
   }
 
-  private static List<ServedRange> listRanges(CommittedState state) {
-    return CommittedState.listServedRanges(state.findOwnership()).stream()
-        .map(range ->
-            new ServedRange(range.slots().first(), range.slots().last(), range.epoch().toLong()))
-        .toList();
+  private static BitSet listServedSlots(CommittedState state) {
+    BitSet slots = new BitSet();
+    CommittedState.listServedRanges(state.findOwnership())
+        .forEach(range -> slots.set(range.slots().first(), range.slots().last() + 1));
+    return slots;
   }
 
   private static Reply redirectToLeader(ClientState client, int slot) {

@@ -3,17 +3,22 @@ package io.rejoindb.records.channel;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.channel.ChannelMessage;
+import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
+import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.LogEntry;
-import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.entry.EntryPayload;
+import io.rejoindb.store.state.OwnershipRows;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,7 @@ public final class MessageLog {
   /** By the id of their connection. Each runs once. */
   private final Map<Long, Runnable> waiters = new LinkedHashMap<>();
 
+  private Set<SlotAssignment> assignments = Set.of();
   private long sizeBytes;
   private long appliedIndex = -1;
 
@@ -40,10 +46,15 @@ public final class MessageLog {
   private long startIndex;
   private long startNanos;
 
-  private record Entry(List<ChannelMessage> messages, long appliedNanos, long sizeBytes) {}
+  private record Entry(
+      List<ChannelMessage> messages,
+      List<MessageBatch.Handoff> handoffs,
+      long appliedNanos,
+      long sizeBytes) {}
 
-  /** The messages up to {@code lastIndex}. */
-  public record Messages(List<ChannelMessage> messages, long lastIndex) {}
+  /** The messages and the releases of slots up to {@code lastIndex}. */
+  public record Messages(
+      List<ChannelMessage> messages, List<MessageBatch.Handoff> handoffs, long lastIndex) {}
 
   /** {@code clock} returns monotonic nanoseconds. */
   public MessageLog(LongSupplier clock) {
@@ -63,17 +74,17 @@ public final class MessageLog {
 
   /** Takes the next committed entries. */
   public synchronized void addEntries(List<LogEntry> entries) {
-    boolean wakesReaders = false;
+    boolean hasAdded = false;
     for (LogEntry entry : entries) {
-      if (entry instanceof DataEntry data && EntryPayload.hasMessages(data.payload())) {
-        addMessages(entry.index().value(), EntryPayload.readMessages(data.payload()));
-        wakesReaders = true;
+      if (entry instanceof DataEntry data
+          && (EntryPayload.hasMessages(data.payload())
+              || EntryPayload.isGroupUpdate(data.payload()))) {
+        addEntry(data);
+        hasAdded = true;
       }
-      // The group may have lost a slot.
-      wakesReaders |= entry instanceof DataEntry data && EntryPayload.isGroupUpdate(data.payload());
     }
     appliedIndex = entries.getLast().index().value();
-    if (wakesReaders) {
+    if (hasAdded) {
       wakeReaders();
     }
   }
@@ -112,13 +123,15 @@ public final class MessageLog {
       return null;
     }
     List<ChannelMessage> messages = new ArrayList<>();
+    List<MessageBatch.Handoff> handoffs = new ArrayList<>();
     long batchBytes = 0;
     for (var entry : entriesByIndex.tailMap(index, false).entrySet()) {
       if (batchBytes >= MAX_BATCH_BYTES) {
         onMessage.run();
-        return new Messages(messages, entry.getKey() - 1);
+        return new Messages(messages, handoffs, entry.getKey() - 1);
       }
       batchBytes += entry.getValue().sizeBytes;
+      handoffs.addAll(entry.getValue().handoffs);
       for (ChannelMessage message : entry.getValue().messages) {
         int length = Math.min(prefix.length, message.channel().length);
         if (Arrays.equals(prefix, 0, prefix.length, message.channel(), 0, length)) {
@@ -127,18 +140,45 @@ public final class MessageLog {
       }
     }
     waiters.put(connectionId, onMessage);
-    return new Messages(messages, Math.max(index, appliedIndex));
+    return new Messages(messages, handoffs, Math.max(index, appliedIndex));
   }
 
   public synchronized void removeReader(long connectionId) {
     waiters.remove(connectionId);
   }
 
-  private void addMessages(long index, List<EntryAnnotation> annotations) {
+  /** Returns the releases that {@code entry} adds; after a start, also the earlier ones. */
+  private List<MessageBatch.Handoff> takeHandoffs(DataEntry entry) {
+    byte[] row =
+        EntryPayload.isGroupUpdate(entry.payload())
+            ? EntryPayload.findValue(entry, OwnershipRows.CONTENT_KEY)
+            : null;
+    if (row == null) {
+      return List.of();
+    }
+    Set<SlotAssignment> earlierAssignments = assignments;
+    List<SlotAssignment> logged =
+        Decoder.decode(ByteBuffer.wrap(row), OwnershipRows::decodeOwnership).assignments();
+    assignments = Set.copyOf(logged);
+    return logged.stream()
+        .filter(each -> each.recipient() != null && !earlierAssignments.contains(each))
+        .map(each ->
+            new MessageBatch.Handoff(
+                each.slots().first(),
+                each.slots().last(),
+                requireNonNull(each.recipient()).value()))
+        .toList();
+  }
+
+  private void addEntry(DataEntry entry) {
+    List<MessageBatch.Handoff> handoffs = takeHandoffs(entry);
     List<ChannelMessage> messages =
-        annotations.stream().map(PublishCommands::decodeMessage).toList();
+        EntryPayload.readMessages(entry.payload()).stream()
+            .map(PublishCommands::decodeMessage)
+            .toList();
     long entryBytes =
-        ENTRY_OVERHEAD_BYTES + messages.stream().mapToLong(ChannelMessage::getSizeBytes).sum();
+        ENTRY_OVERHEAD_BYTES * (1L + handoffs.size())
+            + messages.stream().mapToLong(ChannelMessage::getSizeBytes).sum();
     sizeBytes += entryBytes;
     while (sizeBytes > MAX_BYTES && !entriesByIndex.isEmpty()) {
       var evicted = requireNonNull(entriesByIndex.pollFirstEntry());
@@ -146,6 +186,7 @@ public final class MessageLog {
       startIndex = evicted.getKey();
       startNanos = evicted.getValue().appliedNanos;
     }
-    entriesByIndex.put(index, new Entry(messages, clock.getAsLong(), entryBytes));
+    entriesByIndex.put(
+        entry.index().value(), new Entry(messages, handoffs, clock.getAsLong(), entryBytes));
   }
 }
