@@ -19,4 +19,4 @@ Only the chosen design was built.
 ## What was learned
 
 - Valkey 8.0.1 and 9.1.0 disagree on the trailing size of a listpack element of exactly 16,383 bytes: three bytes, or two. The reader takes both. The writer follows 9.1, so 8.0.1 may refuse a stream with a field of 16,378 bytes.
-- `DumpRestoreTest` exchanges every encoding that Valkey 9.1 writes, in both directions. The older ones (ziplists, scores as text, the first two revisions of streams) are covered by `RdbFile`'s reading of the samples in Valkey's repository, by hand only.
+- `DumpRestoreTest` exchanges every encoding that Valkey 9.1 writes, in both directions. Valkey's own tests cover the first two revisions of streams. Ziplists were checked only by a dry run on the samples in Valkey's repository.

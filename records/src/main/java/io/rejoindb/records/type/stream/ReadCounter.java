@@ -36,7 +36,8 @@ record ReadCounter(Metadata metadata, long length, StreamId firstId) {
         && (length == 0 || deletedId.equals(StreamId.MIN) || deletedId.isBefore(cursor.lastId()));
   }
 
-  private long countAddedUpTo(StreamId id) {
+  /** Returns the number of entries that were ever added with an id of at most {@code id}. */
+  long countAddedUpTo(StreamId id) {
     long addedCount = metadata.addedCount();
     int orderToLast = id.compareTo(metadata.lastId());
     if (addedCount == 0 || (length == 0 && orderToLast <= 0)) {

@@ -37,6 +37,7 @@ public final class StreamRdb {
   private final RdbInput input;
   private final int revision;
   private final Consumer<HashField> sink;
+  private StreamId firstId = StreamId.MIN;
   private StreamId topId = StreamId.MIN;
   private long entryCount;
 
@@ -83,7 +84,8 @@ public final class StreamRdb {
     RdbInput.checkFormat(!metadata.lastId().isBefore(topId));
     addElement(StreamSchema.METADATA_NAME, metadata.encode());
     for (int count = input.readCount(); count > 0; count--) {
-      readGroup(StreamSchema.toText(input.readString()));
+      readGroup(
+          StreamSchema.toText(input.readString()), new ReadCounter(metadata, entryCount, firstId));
     }
   }
 
@@ -102,6 +104,7 @@ public final class StreamRdb {
       var _ = node.readLong();
       if ((flags & DELETED_FLAG) == 0) {
         RdbInput.checkFormat(topId.isBefore(id));
+        firstId = entryCount == 0 ? id : firstId;
         topId = id;
         entryCount++;
         addElement(id.toString(), EntryFields.encode(words));
@@ -123,10 +126,12 @@ public final class StreamRdb {
     return words;
   }
 
-  private void readGroup(String name) {
+  private void readGroup(String name, ReadCounter counter) {
+    StreamId lastId = readId();
     addElement(
         StreamSchema.GROUP_PREFIX + name,
-        new Cursor(readId(), revision > 1 ? input.readLength() : StreamSchema.UNKNOWN).encode());
+        new Cursor(lastId, revision > 1 ? input.readLength() : counter.countAddedUpTo(lastId))
+            .encode());
     Map<StreamId, Delivery> unownedDeliveries = new TreeMap<>();
     for (int count = input.readCount(); count > 0; count--) {
       input.countMemory(OBJECT_BYTES);
