@@ -103,6 +103,8 @@ class UnsupportedUpgradeTest {
       }
     }
     cluster.startAll();
+    cluster.waitUntilVolumesOpen();
+    cluster.getProcess(MEMBER).waitForEvent("RECOVERY_WAITING", LocalCluster.TIMEOUT);
     Path earlierLauncher = Installation.getLauncherOf(Installation.EARLIER_VARIABLE);
     runCommand(earlierLauncher, "force-recover", "--group=0", "--accept-data-loss");
     runCommand(earlierLauncher, "verify");
