@@ -62,6 +62,20 @@ class StreamsTest {
   }
 
   @Test
+  void groupReadWithATokenReturnsAPartOfALargeBacklog() {
+    addEntries(1_500);
+    String command = "RJ.ONCE {t} %s XREADGROUP GROUP g c STREAMS {t}s >";
+    assertThat(replica.call(command.formatted("first")))
+        .contains("1-999 ")
+        .doesNotContain("1-1000 ");
+    for (int count = 0; count < 200; count++) {
+      replica.call("XADD {t}s * f " + "v".repeat(120_000));
+    }
+
+    assertThat(replica.call(command.formatted("second")).length()).isBetween(8 << 20, 9 << 20);
+  }
+
+  @Test
   void approximateTrimStopsAtItsLimit() {
     addEntries(30);
 

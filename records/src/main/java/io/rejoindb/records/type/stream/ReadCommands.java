@@ -19,6 +19,25 @@ final class ReadCommands {
   /** Keeps the pending entries of one {@code XREADGROUP} within the limit on written bytes. */
   private static final long MAX_DELIVERY_COUNT = 10_000;
 
+  /** These two keep a reply within what a token can store, as it must through a gateway. */
+  private static final long DEFAULT_DELIVERY_COUNT = 1_000;
+
+  private static final long MAX_DELIVERY_BYTES = 8 << 20;
+
+  /** Bounds the entries that {@code XREADGROUP} returns of one stream. */
+  private record BatchLimit(long maxCount, long maxBytes) {
+    /** Returns the ids with the first of {@code ranks}, up to the one that reaches a limit. */
+    List<StreamId> selectIds(StoredStream stream, Section section, RankRange ranks) {
+      List<StreamId> ids = section.listIds(ranks.slice(0, maxCount));
+      int count = 0;
+      for (long byteCount = 0; count < ids.size() && byteCount < maxBytes; count++) {
+        byteCount +=
+            stream.elements.getValueLength(StreamSchema.toBytes(ids.get(count).toString()));
+      }
+      return ids.subList(0, count);
+    }
+  }
+
   private ReadCommands() {}
 
   static void addHandlers(CommandHandlers handlers) {
@@ -86,7 +105,12 @@ final class ReadCommands {
     StreamReadSyntax read = StreamReadSyntax.parse(arguments);
     String consumer = ConsumerGroup.parseName(arguments, read.groupIndex() + 1);
     long nowMillis = StoredStream.getTimeMillis(keyspace);
-    long maxCount = Math.min(read.maxCount(), Math.max(1, MAX_DELIVERY_COUNT / read.keyCount()));
+    long totalCount =
+        read.maxCount() == Long.MAX_VALUE ? DEFAULT_DELIVERY_COUNT : MAX_DELIVERY_COUNT;
+    BatchLimit limit =
+        new BatchLimit(
+            Math.min(read.maxCount(), Math.max(1, totalCount / read.keyCount())),
+            MAX_DELIVERY_BYTES / read.keyCount());
     List<Reply> keysAndEntries = new ArrayList<>();
     for (int index = 0; index < read.keyCount(); index++) {
       int keyIndex = read.firstKeyIndex() + index;
@@ -99,8 +123,8 @@ final class ReadCommands {
       Delivery delivery = new Delivery(nowMillis, 1, consumer);
       Reply entries =
           isHistory
-              ? redeliverEntries(group, parseHistoryId(idText), maxCount, delivery)
-              : deliverEntries(group, maxCount, read.skipsAcknowledgement() ? null : delivery);
+              ? redeliverEntries(group, parseHistoryId(idText), limit, delivery)
+              : deliverEntries(group, limit, read.skipsAcknowledgement() ? null : delivery);
       group.recordActivity(
           consumer, nowMillis, entries != null && !isHistory && !read.skipsAcknowledgement());
       stream.save();
@@ -124,15 +148,16 @@ final class ReadCommands {
 
   /** Returns new entries, or null if there is none. Without a {@code delivery} none is pending. */
   private static @Nullable Reply deliverEntries(
-      ConsumerGroup group, long maxCount, @Nullable Delivery delivery) {
-    RankRange ranks = group.findUndeliveredRanks().slice(0, maxCount);
-    if (ranks.count() == 0) {
+      ConsumerGroup group, BatchLimit limit, @Nullable Delivery delivery) {
+    RankRange ranks = group.findUndeliveredRanks();
+    List<StreamId> ids = limit.selectIds(group.stream, group.stream.entries, ranks);
+    if (ids.isEmpty()) {
       return null;
     }
-    Reply entries = group.stream.readEntries(ranks);
+    Reply entries = group.stream.readEntries(ranks.slice(0, ids.size()));
     ReadCounter counter = new ReadCounter(group.stream);
     Cursor cursor = group.getCursor();
-    for (StreamId id : group.stream.entries.listIds(ranks)) {
+    for (StreamId id : ids) {
       cursor = counter.advanceCursor(cursor, id);
       if (delivery != null) {
         group.putDelivery(id, delivery);
@@ -147,10 +172,11 @@ final class ReadCommands {
    * delivery}.
    */
   private static Reply redeliverEntries(
-      ConsumerGroup group, StreamId afterId, long maxCount, Delivery delivery) {
+      ConsumerGroup group, StreamId afterId, BatchLimit limit, Delivery delivery) {
     Section owned = group.getPendingOf(delivery.consumer());
     List<Reply> entries = new ArrayList<>();
-    for (StreamId id : owned.listIds(owned.findRanks(IdRange.after(afterId)).slice(0, maxCount))) {
+    for (StreamId id :
+        limit.selectIds(group.stream, owned, owned.findRanks(IdRange.after(afterId)))) {
       entries.add(group.stream.readEntry(id));
       Delivery previous = group.findDelivery(id);
       if (previous != null && group.stream.hasEntry(id)) {
