@@ -43,5 +43,6 @@ The controller only decides when to run `rebalance`. The planner has no record o
 - With that rule, declarations for two members could still be in transit while the third was fenced and restored under the same DNS name. They now name their recipient's generation.
 - A mass failure first counted every machine that is down. On a small site, one dead machine whose members were long replaced would then have paused the repair of the next.
 - Retiring the old name seemed to be housekeeping. A recovery that lacks a volume waits for every listed name, so a name left on a dead machine blocks the next cold restart.
+  The first rule retired names only on dead machines. In 6 of 4,812 seeds, a machine came back just after the replacement, its process exited as superseded, and the listed name blocked a later recovery. A replaced name is now retired wherever it is.
 - The first random seeds demanded convergence whenever at most two members were fenced. Two kinds of run cannot have it. A fenced machine that returns erased before the recovery takes the hook's confirmation with it.
   And where an address names no machine, a member with one fenced and one other volume is ambiguous. Both wait for an operator; the simulator counts them.

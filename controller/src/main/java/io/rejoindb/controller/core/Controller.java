@@ -57,6 +57,7 @@ public final class Controller {
         decisions.addAll(RecoveryRules.decide(group, hookCalls));
       }
     }
+    decisions.addAll(RetirementRules.decide(groups, inventory, hookCalls));
     decisions.addAll(RecoveryRules.restartFencedWitnesses(groups, inventory, hookCalls));
     decisions.addAll(
         replacementRules.decide(

@@ -38,8 +38,12 @@ public record Decision(Kind kind, String subject, String reason, List<Effect> ef
   public record Start(MemberName name, MemberKind kind, String host, @Nullable String oldHost)
       implements Effect {}
 
-  /** The hook's {@code retire}: unassigns {@code name} from the dead machine {@code oldHost}. */
-  public record Retire(MemberName name, String oldHost) implements Effect {}
+  /**
+   * The hook's {@code retire}: unassigns {@code name}.
+   *
+   * @param oldHost the machine that must still be dead; null for a name that gets no seat again
+   */
+  public record Retire(MemberName name, @Nullable String oldHost) implements Effect {}
 
   static Decision create(Kind kind, MemberName name, String reason, Effect effect) {
     return new Decision(kind, name.value(), reason, List.of(effect));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the decisions that call the hook, places their processes, and spaces their retries. */
 final class HookCalls {
@@ -106,9 +107,9 @@ final class HookCalls {
         start);
   }
 
-  Decision retireName(MemberName name, Inventory.Machine machine) {
-    var retire = new Decision.Retire(name, machine.host());
+  Decision retireName(MemberName name, @Nullable String oldHost, String reason) {
+    var retire = new Decision.Retire(name, oldHost);
     recentCalls.put(name, new Call(now, retire));
-    return Decision.create(Decision.Kind.RETIRE, name, "it has no seat, and " + machine, retire);
+    return Decision.create(Decision.Kind.RETIRE, name, reason, retire);
   }
 }

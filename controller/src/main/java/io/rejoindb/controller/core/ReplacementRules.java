@@ -7,7 +7,6 @@ import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Quantities;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Replaces the data members of dead machines, in groups that have a leader. */
 final class ReplacementRules {
@@ -55,7 +53,7 @@ final class ReplacementRules {
   }
 
   List<Decision> decide(List<GroupSurvey> groups, Inventory inventory, long now) {
-    List<Decision> decisions = new ArrayList<>(retireNames(groups, inventory));
+    List<Decision> decisions = new ArrayList<>();
     List<DamagedGroup> idleGroups = new ArrayList<>();
     Map<MemberName, Long> previousTimes = deadSinceTimes;
     deadSinceTimes = new HashMap<>();
@@ -200,38 +198,5 @@ final class ReplacementRules {
         return candidate;
       }
     }
-  }
-
-  /** A recovery that lacks a volume waits for every name in the address file. */
-  private List<Decision> retireNames(List<GroupSurvey> groups, Inventory inventory) {
-    if (groups.isEmpty()) {
-      return List.of();
-    }
-    ClusterLayout layout = groups.getFirst().view().layout();
-    Map<GroupId, GroupSurvey> groupsById =
-        groups.stream().collect(Collectors.toMap(group -> group.view().group(), group -> group));
-    List<Decision> decisions = new ArrayList<>();
-    inventory
-        .getAssignments()
-        .forEach((name, machine) -> {
-          if (!machine.state().isRunning()
-              && !hookCalls.isRecent(name)
-              && layout
-                  .findGroup(name)
-                  .map(groupsById::get)
-                  .filter(group -> !group.hasSeat(name) && isMembershipCommitted(group.view()))
-                  .isPresent()) {
-            decisions.add(hookCalls.retireName(name, machine));
-          }
-        });
-    return decisions;
-  }
-
-  private static boolean isMembershipCommitted(GroupView view) {
-    return view.findConfirmedCommitIndex()
-        .filter(commitIndex ->
-            commitIndex.isAtLeast(
-                requireNonNull(view.findLeader().orElseThrow().core().membership()).index()))
-        .isPresent();
   }
 }

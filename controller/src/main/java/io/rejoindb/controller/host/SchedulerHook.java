@@ -28,6 +28,6 @@ public record SchedulerHook(HookCommand command) {
         Map.of(
             "REJOINDB_ACTION", "retire",
             "REJOINDB_MEMBER", retire.name().value(),
-            "REJOINDB_OLD_HOST", retire.oldHost()));
+            "REJOINDB_OLD_HOST", Objects.requireNonNullElse(retire.oldHost(), "")));
   }
 }

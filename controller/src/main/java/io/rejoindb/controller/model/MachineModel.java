@@ -68,8 +68,8 @@ public final class MachineModel {
   }
 
   /** The hook's {@code retire}. Returns whether the caller must remove the name's address. */
-  public boolean tryRetire(MemberName name, String oldHost) {
-    if (!isOnDeadMachine(name, oldHost)) {
+  public boolean tryRetire(MemberName name, @Nullable String oldHost) {
+    if (oldHost == null ? !assignedHosts.containsKey(name) : !isOnDeadMachine(name, oldHost)) {
       return false;
     }
     detachVolume(name);

@@ -94,6 +94,25 @@ public enum ControllerScenario {
         run.machines.requireConvergence();
       }),
 
+  /** A cut-off machine returns just after the replacement, so its process exits as superseded. */
+  RETURN_MACHINE_BEFORE_RETIREMENT(
+      Machines.Kind.SYSTEMD,
+      run -> {
+        run.site.restart();
+        run.machines.partition(getMachine(1));
+        var committedLog = run.machines.getGroup().checkers().committedLog();
+        while (committedLog.getMembership().findSeat(run.getName(1)) != null) {
+          run.runFor(MILLISECOND);
+        }
+        run.machines.bringUp(getMachine(1));
+        run.runFor(5 * SECOND);
+        List<Placement.Machine> others = List.of(getMachine(0), getMachine(3), getMachine(4));
+        others.forEach(run.machines::cutPower);
+        run.machines.fence(getMachine(2));
+        others.forEach(run.machines::bringUp);
+        run.machines.requireConvergence();
+      }),
+
   /** The machine of a replaced member stays down in a power cut that destroys another. */
   CUT_POWER_AFTER_REPLACEMENT(
       Machines.Kind.SYSTEMD,

@@ -188,7 +188,7 @@ public final class MachineScheduler {
   }
 
   private void retireMember(MemberName name, String oldHost) throws IOException {
-    if (model.tryRetire(name, oldHost)) {
+    if (model.tryRetire(name, oldHost.isEmpty() ? null : oldHost)) {
       cluster.getAddresses().replaceAddress(name, null);
       log.accept("Retired " + name + ".");
     }

@@ -1,0 +1,65 @@
+package io.rejoindb.controller.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Retires the names without a seat: a recovery that lacks a volume waits for every listed name. */
+final class RetirementRules {
+  private RetirementRules() {}
+
+  static List<Decision> decide(List<GroupSurvey> groups, Inventory inventory, HookCalls hookCalls) {
+    ClusterLayout layout = groups.getFirst().view().layout();
+    Map<GroupId, GroupSurvey> groupsById =
+        groups.stream().collect(Collectors.toMap(group -> group.view().group(), group -> group));
+    List<Decision> decisions = new ArrayList<>();
+    inventory
+        .getAssignments()
+        .forEach((name, machine) -> {
+          GroupSurvey group = layout.findGroup(name).map(groupsById::get).orElse(null);
+          if (group == null || group.hasSeat(name) || hookCalls.isRecent(name)) {
+            return;
+          }
+          boolean isCommitted = isMembershipCommitted(group.view());
+          if (isReplaced(group, name) && (isCommitted || !group.hasLeader())) {
+            decisions.add(hookCalls.retireName(name, null, "a later name has its seat"));
+          } else if (isCommitted && !machine.state().isRunning()) {
+            decisions.add(
+                hookCalls.retireName(name, machine.host(), "it has no seat, and " + machine));
+          }
+        });
+    return decisions;
+  }
+
+  /**
+   * Returns whether no controller will give {@code name} a seat again. A process on an empty volume
+   * may be an operator's replacement, whose index need not follow the controller's rule.
+   */
+  private static boolean isReplaced(GroupSurvey group, MemberName name) {
+    List<Seat> seats = group.listDataSeats();
+    int index = ClusterLayout.getMemberIndex(name);
+    return index < ClusterLayout.getMemberIndex(seats.get(index % seats.size()).name())
+        && group
+            .view()
+            .getObservation(name)
+            .findCore(group.view().group())
+            .filter(core -> core.report().history() == null)
+            .isEmpty();
+  }
+
+  private static boolean isMembershipCommitted(GroupView view) {
+    return view.findConfirmedCommitIndex()
+        .filter(commitIndex ->
+            commitIndex.isAtLeast(
+                requireNonNull(view.findLeader().orElseThrow().core().membership()).index()))
+        .isPresent();
+  }
+}
