@@ -21,7 +21,7 @@ Two differences were left, and the generator avoids them: Valkey's internal fiel
 ## Limits
 
 **Time is counted as work,** in the units of `MeteredRows`. So a script moves to a fork like any long request, and the simulator can replay it.
-On a loaded machine, 21 kinds of endless loop took 0.2 to 1.7 s to reach the limit. The first limit was twice as high; a repetition after a conflict would then have outlasted the 5 s after which a router closes a silent connection.
+On a loaded machine, endless loops of 17 kinds took 0.2 to 1.7 s to reach the limit on the JVM. In the native executable, 21 kinds took 0.25 to 3.9 s; the slowest, `math.fmod` of 1e308, has since been charged by its exponent. The first limit was twice as high; a repetition after a conflict would then have outlasted the 5 s after which a router closes a silent connection.
 
 **Memory is the reachable values.** Counting allocations alone would end a loop of `s = s .. x` that holds 200 KB. When the count reaches the reservation, a walk measures what is reachable.
 
@@ -31,6 +31,10 @@ Two faults passed all tests with a record service, and showed on real processes:
 
 - **A thousand levels of JSON ended the leader.** The guess was 200 bytes of stack for a level. Code from the C1 compiler takes more than the JVM's interpreter, up to 1.6 KB for a level of the parser, and servers have 512 KiB. The limits are now 200 levels, and 100 for the parser. `StackUseTest` runs each recursion in 384 KiB.
 - **A script with 40,000 writes never committed.** A fork reserves versions by the size of its request, and at most 16,384 for a small one. A repetition now reserves twice what the last attempt used, and a fork without effects needs none.
+
+## Third-party software
+
+All 24 checks pass through a gateway with a namespace, on the JVM and in the native executable. The 19 that pass on Valkey Cluster also pass directly on native replicas.
 
 ## The script cache
 

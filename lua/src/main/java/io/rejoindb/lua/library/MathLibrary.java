@@ -100,9 +100,15 @@ final class MathLibrary {
     return extreme;
   }
 
+  /** Its time grows with the difference of the exponents. */
   private static Object computeRemainder(Call call) {
-    call.getMeter().countWork(TRANSCENDENTAL_WORK);
-    return call.requireNumber(1) % call.requireNumber(2);
+    double dividend = call.requireNumber(1);
+    double divisor = call.requireNumber(2);
+    call.getMeter()
+        .countWork(
+            (long) TRANSCENDENTAL_WORK
+                + Math.max(0, Math.getExponent(dividend) - Math.getExponent(divisor)));
+    return dividend % divisor;
   }
 
   private static Object splitFraction(Call call) {
