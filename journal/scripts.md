@@ -15,7 +15,7 @@ Of 24 checks of unmodified third-party software, 11 send `EVALSHA`. Scripts must
 A stack machine was chosen over a tree walker, which was not built: Lua calls then take no Java stack, and coroutines need no thread.
 Strings are Java strings with one character for each byte, so hashing and comparison are the JDK's.
 
-`ScriptDifferentialTest` draws scripts from a grammar. The first 60,000 differed from Valkey 9.1 only in how `redis.error_reply` trims line breaks, which was fixed.
+`ScriptDifferentialTest` draws scripts from a grammar. The first 60,000 differed from Valkey 9.1 only in how `redis.error_reply` trims line breaks, which was fixed; 60,000 from another seed then showed no difference.
 Two differences were left, and the generator avoids them: Valkey's internal field `ignore_error_stats_update` in error tables, and the quoted text in the syntax error for a bad escape.
 
 ## Limits
