@@ -1,0 +1,50 @@
+package io.rejoindb.nativeimage.heap;
+
+/**
+ * Sizes eden by the allocation rate. A pause depends on the requests in flight, not on the size of
+ * eden, so a busy process needs a large one, while an average replica is served by the smallest.
+ * The collector calls this class, which must therefore not allocate.
+ */
+final class HeapSizer {
+  static final long MIN_EDEN_BYTES = 4 << 20;
+
+  private static final long TARGET_INTERVAL_NANOS = 250_000_000;
+
+  /** A larger eden that has not filled in this time is collected anyway, to free its memory. */
+  private static final long QUIET_INTERVAL_NANOS = 5_000_000_000L;
+
+  private static final long MIN_OLD_GROWTH_BYTES = 8 << 20;
+
+  private long edenBytes = MIN_EDEN_BYTES;
+  private long lastCollectionNanos;
+  private long liveBytes;
+  private boolean isCompleteCollectionDue;
+
+  long getEdenBytes() {
+    return edenBytes;
+  }
+
+  boolean isCompleteCollectionDue() {
+    return isCompleteCollectionDue;
+  }
+
+  boolean hasBecomeQuiet(long nowNanos) {
+    return edenBytes > MIN_EDEN_BYTES && nowNanos - lastCollectionNanos > QUIET_INTERVAL_NANOS;
+  }
+
+  /** {@code maxEdenBytes} is what the heap's limit and {@code -Xmn} leave for eden. */
+  void recordYoungCollection(long nowNanos, long oldBytes, long maxEdenBytes) {
+    boolean isQuiet = hasBecomeQuiet(nowNanos);
+    double growth = (double) TARGET_INTERVAL_NANOS / Math.max(1, nowNanos - lastCollectionNanos);
+    long targetBytes = isQuiet ? 0 : (long) (edenBytes * Math.max(0.5, Math.min(4, growth)));
+    edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(targetBytes, maxEdenBytes));
+    lastCollectionNanos = nowNanos;
+    long allowedGrowthBytes = Math.max(Math.max(MIN_OLD_GROWTH_BYTES, edenBytes), liveBytes / 2);
+    isCompleteCollectionDue = isQuiet || oldBytes > liveBytes + allowedGrowthBytes;
+  }
+
+  void recordCompleteCollection(long oldBytes) {
+    liveBytes = oldBytes;
+    isCompleteCollectionDue = false;
+  }
+}

@@ -1,0 +1,2 @@
+/** Sizes the generations of the serial collector. */
+package io.rejoindb.nativeimage.heap;
