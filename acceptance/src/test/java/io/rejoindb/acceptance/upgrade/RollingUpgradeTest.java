@@ -101,7 +101,7 @@ class RollingUpgradeTest {
       names.stream()
           .limit(upgradedCount)
           .map(cluster::getProcess)
-          .forEach(RollingUpgradeTest::waitForJvm);
+          .forEach(RollingUpgradeTest::waitForExec);
       installation.selectLauncher(previousLauncher);
       cluster.start(names.subList(upgradedCount, names.size()));
       cluster.waitUntilHealthy();
@@ -113,10 +113,10 @@ class RollingUpgradeTest {
   }
 
   /** The launcher has then resolved its link. */
-  private static void waitForJvm(ServerProcess process) {
+  private static void waitForExec(ServerProcess process) {
     Conditions.waitUntil(
-        "the start of a JVM",
-        () -> process.getHandle().info().command().orElse("").endsWith("/java"));
+        "the end of the launcher",
+        () -> process.getHandle().info().command().orElse("").matches(".*/(java|rejoindb-server)"));
   }
 
   private void assertRefusesUnchangedVolume() throws Exception {
@@ -159,7 +159,8 @@ class RollingUpgradeTest {
       cluster.waitUntilHealthy();
       assertThat(process.findTreatment()).contains(Treatment.ADMITTED);
       assertThat(process.getHandle().info().commandLine().orElseThrow())
-          .contains("@" + launcher.getParent() + "/");
+          .containsAnyOf(
+              "@" + launcher.getParent() + "/", launcher.getParent() + "/lib/server/rejoindb-server ");
       if (name.equals(names.getFirst())) {
         load.waitForWrites();
         new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, new Poller(TIMEOUT, _ -> {}));
