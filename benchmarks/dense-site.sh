@@ -47,8 +47,7 @@ create_site "$1" "$group_count" "${MACHINE_COUNT:-12}"
 cd "$output_directory"
 sed --in-place --regexp-extended '
   s/^# (heartbeat_interval) = .*/\1 = "250ms"/
-  s/^# (election_timeout) = .*/\1 = "1500ms"/
-  s/^# (warm_up) = .*/\1 = false/' "$SITE_CONFIG"
+  s/^# (election_timeout) = .*/\1 = "1500ms"/' "$SITE_CONFIG"
 
 start_time=$EPOCHSECONDS
 run_on_all start

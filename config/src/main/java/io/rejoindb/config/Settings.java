@@ -137,7 +137,7 @@ public final class Settings {
       registerTiming(
           "warm_up_time",
           Timing.DEFAULT.warmUpTime(),
-          "How long a standby warms up before balancing moves the leader to it.");
+          "How long a group must be stable before balancing moves its leader.");
 
   static final Setting<Boolean> TRUST_WITNESS =
       register(
@@ -158,12 +158,6 @@ public final class Settings {
       register(
           Setting.ofBoolean(
               "leaders.balance", true, "Move leaders to machines that have at least two fewer."));
-  public static final Setting<Boolean> WARM_UP_LEADERS =
-      register(
-          Setting.ofBoolean(
-              "leaders.warm_up",
-              true,
-              "Mirror a sample of requests to the standby, so that it is fast when it takes over."));
 
   public static final Setting<Duration> TOKEN_WINDOW =
       register(
@@ -173,8 +167,8 @@ public final class Settings {
                   "How long RJ.ONCE remembers a token's reply. A value from 10s to 10m means 10m. Run apply-config after changing it.")
               .map(Settings::checkTokenWindow));
 
-  /** Settings of 0.1.0 that a file may still have. They have no effect. */
-  static final List<String> REMOVED_KEYS = List.of("records.block_cache_size");
+  /** Settings of earlier releases that a file may still have. They have no effect. */
+  static final List<String> REMOVED_KEYS = List.of("records.block_cache_size", "leaders.warm_up");
 
   public static final Setting<Long> LOG_RETENTION =
       register(

@@ -248,13 +248,6 @@ public final class Replica {
         data.health.describeMembers());
   }
 
-  /** Sets whether this process has compiled a leader's code and filled its caches. */
-  public void setWarm(boolean warm) {
-    if (member.data != null) {
-      member.data.setWarm(warm);
-    }
-  }
-
   /** Sets whether clients that are redirected to this process would reach it. */
   public void setReachability(Reachability reachability) {
     state.setReachability(reachability);

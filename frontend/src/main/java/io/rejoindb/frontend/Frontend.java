@@ -18,7 +18,6 @@ import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.frontend.command.SlotStatsCommand;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
 import io.rejoindb.frontend.diagnostics.TrafficWindow;
-import io.rejoindb.frontend.mirror.RequestMirror;
 import io.rejoindb.frontend.routing.TopologyLocator;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.HandoverState;
@@ -81,7 +80,6 @@ public final class Frontend {
             requests,
             new TopologyReplies(topology),
             new Diagnostics(replica::getTime),
-            new RequestMirror(),
             new HandoverState(new NettyTaskLoop(coreLoop)),
             messageHub);
     port =
@@ -207,10 +205,6 @@ public final class Frontend {
     port.closeRevokedConnections();
   }
 
-  public RequestMirror getMirror() {
-    return context.mirror();
-  }
-
   /** Lets connections use {@code forwarder} instead of the previous one. */
   public void setForwarder(Forwarder forwarder) {
     context.handover().setForwarder(forwarder);
@@ -260,8 +254,6 @@ public final class Frontend {
   private void onLeaderChanged() {
     if (isServing) {
       context.handover().recordServingEnd();
-    } else {
-      context.mirror().recordServingStart(getNanos());
     }
     boolean wasServing = isServing;
     isServing = context.replica().findSession() != null;
@@ -269,9 +261,5 @@ public final class Frontend {
       trafficWindow.recordServingStart();
     }
     loops.executeForEach(ManagedConnection::resumeHeldRequests);
-  }
-
-  private long getNanos() {
-    return loops.getCoreLoop().getNanos();
   }
 }

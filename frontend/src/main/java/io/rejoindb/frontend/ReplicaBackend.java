@@ -6,7 +6,6 @@ import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.backend.PendingReplies;
 import io.rejoindb.connection.loop.ConnectionLoop;
-import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.connection.session.ConnectionState;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.Transaction;
@@ -286,11 +285,6 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
     exchange.appendToSequence(client.getSequence());
-    // A blocking command would block the connection to the shadow.
-    if (!connection.isBlocking()
-        && context.mirror().offerRequest(exchange.getRequest(), exchange.getArrivalNanos())) {
-      connection.getLoop().getMetrics().addCount(ConnectionCounter.REQUESTS_MIRRORED, 1);
-    }
     router.addExchange(exchange);
   }
 

@@ -6,7 +6,6 @@ import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
-import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogEntry;
@@ -16,7 +15,6 @@ import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.RequestService;
-import io.rejoindb.records.execution.ShadowService;
 import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
@@ -59,7 +57,6 @@ public final class RecordService {
   private final GroupSettings configuredSettings;
   private final Workers workers = new WorkerThreads();
   private volatile @Nullable RocksStateStore store;
-  private volatile @Nullable ShadowService shadow;
   private CompletableFuture<SlotSizes> slotSizes =
       CompletableFuture.completedFuture(SlotSizes.EMPTY);
   private volatile @Nullable SlotMover mover;
@@ -163,19 +160,6 @@ public final class RecordService {
     return SlotRows.listRanges(slots).stream().mapToLong(current::estimateRangeBytes).sum()
         + current.estimateBlobBytes(key -> SlotRows.isRowOf(slots, key))
         + current.estimateRangeBytes(RowFamily.TOKEN.getRange());
-  }
-
-  /** Creates this replica's one {@link ShadowService}. */
-  public ShadowService createShadow(TaskLoop loop, AgreedClock clock) {
-    ShadowService created =
-        new ShadowService(
-            options.toServingOptions(clock, configuredSettings),
-            () -> store,
-            loop,
-            workers,
-            requests::reportFailure);
-    shadow = created;
-    return created;
   }
 
   /**
@@ -330,10 +314,6 @@ public final class RecordService {
     @Override
     public void onClosing() {
       stopServing();
-      ShadowService current = shadow;
-      if (current != null) {
-        current.stopSession();
-      }
     }
 
     @Override

@@ -101,11 +101,6 @@ public final class PeerTransport implements PeerConnector {
             .contains("failed with error(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
   }
 
-  /** Makes an authenticated {@code channel} carry a plain stream of bytes. */
-  public static void removeFraming(Channel channel) {
-    channel.pipeline().remove(LENGTH_PREPENDER).remove(FrameDecoder.class);
-  }
-
   public TransportSecurity getSecurity() {
     return security;
   }

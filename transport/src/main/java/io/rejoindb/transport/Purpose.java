@@ -8,7 +8,7 @@ public enum Purpose {
   IMAGE(256 << 20),
   /** Leader hints, addresses and outside watermarks. */
   GOSSIP(4 << 20),
-  /** A sample of a leader's requests for its standby, as RESP without frames. */
+  /** No process accepts it. A leader of 0.2.0 sends its standby a sample of requests on it. */
   MIRROR(0),
   /** The requests that a former leader forwards, and their replies. */
   FORWARDING(256 << 10),

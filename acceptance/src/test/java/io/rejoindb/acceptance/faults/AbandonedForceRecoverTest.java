@@ -33,8 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AbandonedForceRecoverTest {
   /** A forced recovery waits this long for the stopped member, which lets the test interrupt it. */
   private static final Map<String, Object> SETTINGS =
-      Map.of(
-          "timing.witness_delay", "10m", "timing.election_timeout", "1s", "leaders.warm_up", false);
+      Map.of("timing.witness_delay", "10m", "timing.election_timeout", "1s");
 
   /** Other groups learn a commit position within a second. */
   private static final Duration WATERMARK_DELAY = Duration.ofSeconds(3);

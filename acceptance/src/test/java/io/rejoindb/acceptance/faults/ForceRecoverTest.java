@@ -39,8 +39,7 @@ class ForceRecoverTest {
 
   /** A forced recovery waits this long for a silent member, which lets a test interrupt it. */
   private static final Map<String, Object> SETTINGS =
-      Map.of(
-          "timing.witness_delay", "10m", "timing.election_timeout", "1s", "leaders.warm_up", false);
+      Map.of("timing.witness_delay", "10m", "timing.election_timeout", "1s");
 
   @RegisterExtension final Clusters clusters = new Clusters();
 

@@ -125,7 +125,8 @@ class NativeRuntimeTest {
     LocalCluster cluster =
         createCluster(
             Clusters.createLayout(1, 1),
-            "if echo \"$* \" | grep -qEf '%s'; then REJOINDB_RUNTIME=jvm; fi".formatted(patternFile));
+            "if echo \"$* \" | grep -qEf '%s'; then REJOINDB_RUNTIME=jvm; fi"
+                .formatted(patternFile));
     BackgroundLoad load = clusters.startLoad(clusters.start(cluster));
     List<String> firstPrograms = listPrograms(cluster);
 

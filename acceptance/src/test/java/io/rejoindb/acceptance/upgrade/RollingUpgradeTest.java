@@ -160,7 +160,8 @@ class RollingUpgradeTest {
       assertThat(process.findTreatment()).contains(Treatment.ADMITTED);
       assertThat(process.getHandle().info().commandLine().orElseThrow())
           .containsAnyOf(
-              "@" + launcher.getParent() + "/", launcher.getParent() + "/lib/server/rejoindb-server ");
+              "@" + launcher.getParent() + "/",
+              launcher.getParent() + "/lib/server/rejoindb-server ");
       if (name.equals(names.getFirst())) {
         load.waitForWrites();
         new LeaderMover(cluster.getAdmin()).moveLeaderTo(name, new Poller(TIMEOUT, _ -> {}));

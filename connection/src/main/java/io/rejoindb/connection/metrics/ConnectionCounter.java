@@ -8,7 +8,6 @@ public enum ConnectionCounter {
   CONNECTIONS_ABORTED("Client connections closed because a forwarded write got no reply."),
   COMMANDS("Commands received."),
   HOLDS("Times that a connection held its requests until a leader was known."),
-  REQUESTS_MIRRORED("Requests of which the standby got a copy."),
   REQUESTS_FORWARDED("Requests that the next leader answered for this replica."),
   REPLIES_MOVED("Requests redirected with MOVED."),
   REPLIES_NOT_APPLIED("Requests refused with NOTAPPLIED."),

@@ -25,8 +25,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the leader's successor for one term. A new standby has to warm up and be connected to, so
- * one that can lead is replaced only by a voter that has ranked strictly higher for a while.
+ * Names the leader's successor for one term. A new standby has to be connected to, so one that can
+ * lead is replaced only by a voter that has ranked strictly higher for a while.
  */
 public final class StandbySelector {
   private static final int SWITCH_DELAYS_PER_WARM_UP = 5;
@@ -129,7 +129,7 @@ public final class StandbySelector {
         .toList();
   }
 
-  /** Returns the standby, unless it has yet to warm up and another candidate is warm. */
+  /** Returns the standby, unless its store lags and that of another candidate does not. */
   Optional<Progress> findHandoverTarget() {
     return listCandidates().stream()
         .min(

@@ -73,7 +73,6 @@ public final class DataMember implements MemberBehavior {
   private final PeerLogReader peerLogs;
   private final LeaderHealth leaderHealth;
   private final DivergenceMonitor divergenceMonitor;
-  private boolean warm;
 
   DataMember(
       SharedComponents shared,
@@ -320,14 +319,9 @@ public final class DataMember implements MemberBehavior {
     if (admissionState.isMatching() && !state.isLeaving() && !state.isStorageStalled()) {
       flags.add(Report.Flag.CAN_COORDINATE);
     }
-    if (warm && !applier.isLagging()) {
+    if (!applier.isLagging()) {
       flags.add(Report.Flag.WARM);
     }
-  }
-
-  public void setWarm(boolean isWarm) {
-    warm = isWarm;
-    timers.requestTick();
   }
 
   private Leader createLeader() {

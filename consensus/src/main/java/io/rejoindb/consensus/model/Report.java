@@ -66,7 +66,7 @@ public record Report(
     LEAVING,
     /** A write to its volume has not completed in time. */
     STALLED,
-    /** It would lead fast: its code is compiled, and its machine is not contended. */
+    /** It would serve at once as the leader, because its store does not lag behind its log. */
     WARM
   }
 

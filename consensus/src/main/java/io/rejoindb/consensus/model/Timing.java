@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param witnessDelay how long a recovery waits for all data members before it relies on a trusted
  *     witness, and how long a silent member keeps its role in a group without a spare voter
  * @param absenceTimeout how long a silent member keeps its role otherwise
- * @param warmUpTime how long a standby needs to warm up
+ * @param warmUpTime how long a process needs to settle after a start or a change of role
  * @param maxLagByteCount how much committed log a follower may lack before commits slow down
  * @param trustsWitness whether a witness may stand in for a silent data member in a recovery
  */

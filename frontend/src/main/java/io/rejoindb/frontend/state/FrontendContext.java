@@ -4,7 +4,6 @@ import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
-import io.rejoindb.frontend.mirror.RequestMirror;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.topology.Topology;
@@ -24,6 +23,5 @@ public record FrontendContext(
     RequestService requests,
     TopologyReplies topologyReplies,
     Diagnostics diagnostics,
-    RequestMirror mirror,
     HandoverState handover,
     MessageHub messageHub) {}

@@ -136,10 +136,6 @@ final class ConnectionReads {
 
   private void finishTurn(ActiveSession session, ReadBatch batch, ReadTurn turn) {
     batch.completeRequests(turn.executedCount());
-    if (turn.nextStep().isSkippedInShadow() && session.context.isShadow()) {
-      batch.state = ReadBatch.State.OVERLOADED;
-      return;
-    }
     switch (turn.nextStep()) {
       case LOOP -> batch.state = ReadBatch.State.READY;
       case SHORT_WORKER -> startWorker(session, batch, Workers.Pool.SHORT_READS);

@@ -130,7 +130,7 @@ public final class Request {
     return of(command, arguments, slot);
   }
 
-  /** Creates the request for {@code RJ.CHANGES}, which is neither forwarded nor mirrored. */
+  /** Creates the request for {@code RJ.CHANGES}, which is not forwarded. */
   public static Request ofFeed(FeedRequest feedRequest, byte[][] arguments, int slot) {
     RequestBody body =
         new RequestBody(FeedCommand.COMMAND, RequestBody.NO_ARGUMENTS, List.of(), List.of(), null);

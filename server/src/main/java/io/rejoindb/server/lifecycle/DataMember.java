@@ -44,7 +44,6 @@ import io.rejoindb.server.moves.MoveLogger;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.server.standby.ForwardingLinks;
-import io.rejoindb.server.standby.StandbyWarmer;
 import io.rejoindb.server.volume.ImageUploads;
 import io.rejoindb.server.volume.LogServer;
 import io.rejoindb.server.volume.SpaceGuard;
@@ -87,7 +86,6 @@ final class DataMember implements Member {
   private final LeaderSpreadCache spreadCache;
   private final Gossip gossip;
   private final Frontend frontend;
-  private final StandbyWarmer warmer;
   private final ForwardingLinks forwardingLinks;
   private final MoveHost moveHost;
   private final SpaceGuard spaceGuard;
@@ -160,7 +158,6 @@ final class DataMember implements Member {
             () -> records.getRequestService().findSession() != null,
             moveHost::fetchPeerSpace);
     node.setSpaceGuard(spaceGuard);
-    warmer = new StandbyWarmer(node, records, frontend);
     forwardingLinks =
         new ForwardingLinks(
             node.getName(), node.getEventLoop(), node.getConnector()::connect, topology, frontend);
@@ -254,7 +251,6 @@ final class DataMember implements Member {
     spaceGuard.attachVolume(disk);
     refuseUnfinalizedLeaders(volume);
     newCore.start(state, log, storage, gossip, spreadCache);
-    warmer.reportWarmUpState();
     gossip.attachVolume(disk, node.getBlockingExecutor());
     return new OpenStorage(volume, storage);
   }

@@ -21,7 +21,6 @@ import io.rejoindb.topology.Topology;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.FrameHandler;
 import io.rejoindb.transport.NettyTaskLoop;
-import io.rejoindb.transport.Purpose;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,7 +56,6 @@ public final class ForwardingLinks {
         new StandbyDialer(
             eventLoop,
             connector,
-            Purpose.FORWARDING,
             (standby, channel) -> unusedLink = new OutboundLink(standby, channel));
     topology.addOwnLeaderListener(() -> receivers.forEach(ForwardingReceiver::onLeaderChanged));
   }

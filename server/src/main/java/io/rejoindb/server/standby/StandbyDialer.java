@@ -25,7 +25,6 @@ public final class StandbyDialer {
 
   private final EventLoop eventLoop;
   private final Connector connector;
-  private final Purpose purpose;
   private final BiConsumer<StandbyHint, Channel> onConnected;
   private @Nullable StandbyHint target;
   private @Nullable Channel channel;
@@ -34,13 +33,9 @@ public final class StandbyDialer {
   private long targetNumber;
 
   public StandbyDialer(
-      EventLoop eventLoop,
-      Connector connector,
-      Purpose purpose,
-      BiConsumer<StandbyHint, Channel> onConnected) {
+      EventLoop eventLoop, Connector connector, BiConsumer<StandbyHint, Channel> onConnected) {
     this.eventLoop = eventLoop;
     this.connector = connector;
-    this.purpose = purpose;
     this.onConnected = onConnected;
   }
 
@@ -68,7 +63,7 @@ public final class StandbyDialer {
       return;
     }
     connector
-        .connect(purpose, standby.name(), standby.address())
+        .connect(Purpose.FORWARDING, standby.name(), standby.address())
         .whenComplete((connected, failure) -> {
           if (failure != null) {
             scheduleRetry(number);

@@ -1,2 +1,2 @@
-/** The connections from a leader to its standby, for mirrored and for forwarded requests. */
+/** The connections from a leader to its standby, for forwarded requests. */
 package io.rejoindb.server.standby;

@@ -40,8 +40,7 @@ class DataMemberTest {
   private static final Map<String, Object> SETTINGS =
       Map.of(
           "timing.heartbeat_interval", "300ms",
-          "timing.election_timeout", "600ms",
-          "leaders.warm_up", false);
+          "timing.election_timeout", "600ms");
 
   @Test
   void repeatsAWatermarkCheckThatWasPendingWhenTheCoreStopped(@TempDir Path directory)

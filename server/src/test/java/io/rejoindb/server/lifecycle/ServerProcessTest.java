@@ -1,16 +1,9 @@
 package io.rejoindb.server.lifecycle;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.operation.ClusterInitializer;
 import io.rejoindb.admin.operation.LossDeclarer;
@@ -22,30 +15,23 @@ import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.lifecycle.InProcessCluster.Run;
 import io.rejoindb.server.node.LifecycleEvent;
-import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.TestAddresses;
 import io.rejoindb.transport.TestCertificates;
-import io.rejoindb.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -412,56 +398,6 @@ class ServerProcessTest {
   }
 
   @Test
-  void warmsOnlyTheStandbyWithMirroredRequestsOverTls() throws Exception {
-    Map<String, Object> settings =
-        new HashMap<>(
-            InProcessCluster.createTlsSettings(
-                TestCertificates.writeFiles(directory.resolve("tls"))));
-    settings.putAll(Map.of("timing.warm_up_time", "10m", "timing.election_timeout", "2s"));
-    cluster = new InProcessCluster(directory, new ClusterLayout("t", 1, 3, 0), settings);
-    cluster.initialize();
-    Address address =
-        cluster.getAddress(cluster.awaitGroup(GroupStatus::available).leader().value());
-    Semaphore replyBytes = new Semaphore(0);
-    EventLoop loop = Channels.createEventLoop("client");
-    Channel channel =
-        Channels.createClientBootstrap(loop)
-            .handler(
-                new SimpleChannelInboundHandler<ByteBuf>() {
-                  @Override
-                  protected void channelRead0(ChannelHandlerContext context, ByteBuf replies) {
-                    replyBytes.release(replies.readableBytes());
-                  }
-                })
-            .connect(new InetSocketAddress(address.host(), address.port()))
-            .sync()
-            .channel();
-    TransportSecurity.create(cluster.getAdmin().getConfig()).secureOutbound(channel);
-
-    await()
-        .atMost(InProcessCluster.TIMEOUT)
-        .pollInterval(Duration.ofMillis(1))
-        .until(() -> {
-          for (int index = 0; index < 100; index++) {
-            channel.writeAndFlush(Unpooled.copiedBuffer("DEL a\r\nEXISTS b\r\n", UTF_8));
-            replyBytes.acquire(2 * ":0\r\n".length());
-          }
-          return !listWarmMembers().isEmpty();
-        });
-
-    Report leaderReport =
-        cluster
-            .getAdmin()
-            .observeGroup(InProcessCluster.GROUP)
-            .findLeader()
-            .orElseThrow()
-            .core()
-            .report();
-    assertThat(listWarmMembers()).containsExactly(leaderReport.standby().name());
-    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-  }
-
-  @Test
   void explainsAnInvalidNameAndCreatesNothing() throws Exception {
     createCluster(1, 3, 0);
 
@@ -470,13 +406,6 @@ class ServerProcessTest {
     assertThat(unknownName.awaitExit()).isEqualTo(ExitCode.INVALID_CONFIGURATION);
     assertThat(unknownName.logLines()).singleElement().asString().contains("t-7-0 is not a member");
     assertThat(cluster.getVolume("t-7-0")).doesNotExist();
-  }
-
-  private List<MemberName> listWarmMembers() {
-    return cluster.getAdmin().observeGroup(InProcessCluster.GROUP).getResponders().stream()
-        .filter(responder -> responder.core().report().has(Report.Flag.WARM))
-        .map(responder -> responder.name())
-        .toList();
   }
 
   private InProcessCluster createCluster(int groupCount, int groupSize, int witnessCount)

@@ -6,7 +6,6 @@ import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.connection.metrics.ConnectionCounter;
 import io.rejoindb.consensus.clock.AgreedClock;
-import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
@@ -19,12 +18,10 @@ import io.rejoindb.consensus.port.StandbyHint;
 import io.rejoindb.frontend.Frontend;
 import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.records.execution.RequestService;
-import io.rejoindb.records.execution.ShadowService;
 import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.server.node.CoreView;
-import io.rejoindb.server.standby.MirrorReceiver;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
@@ -131,16 +128,6 @@ public final class ServingHost implements LocalReplica {
             requests,
             coreLoop,
             _ -> threads.createEventLoop());
-    SimulatedEventLoop shadowLoop = threads.createEventLoop();
-    AgreedClock shadowClock =
-        () -> AgreedTime.ofMillis(process.getClocks().readWallMicros() / 1_000);
-    ShadowService shadow =
-        new ShadowService(
-            createOptions(shadowClock),
-            this::findShadowRows,
-            new NettyTaskLoop(shadowLoop),
-            threads,
-            threads::reportFailure);
     standbyHost =
         new StandbyHost(
             cluster,
@@ -149,7 +136,6 @@ public final class ServingHost implements LocalReplica {
             coreLoop,
             topology,
             frontend,
-            new MirrorReceiver(shadow, frontend, shadowLoop, () -> {}),
             other -> hostFinder.apply(other).standbyHost);
   }
 
@@ -226,16 +212,6 @@ public final class ServingHost implements LocalReplica {
         && stores.stream().allMatch(store -> store.getOpenViewCount() == 0);
   }
 
-  private @Nullable RowStore findShadowRows() {
-    CoreHost core = process.getCore();
-    return core == null
-            || core.isClosed()
-            || core.getIdentity().volumeUse() != VolumeUse.OWN
-            || !core.getStorage().hasOpenedStore()
-        ? null
-        : useRows(core);
-  }
-
   private RowStore useRows(CoreHost core) {
     MemoryRowStore rows = core.getStorage().getRows();
     if (stores.add(rows)) {
@@ -272,10 +248,7 @@ public final class ServingHost implements LocalReplica {
 
   /** Counts which of the frontend's paths this process has reached. */
   public void recordTotals() {
-    Stream.of(
-            ConnectionCounter.REQUESTS_MIRRORED,
-            ConnectionCounter.REQUESTS_FORWARDED,
-            ConnectionCounter.CONNECTIONS_ABORTED)
+    Stream.of(ConnectionCounter.REQUESTS_FORWARDED, ConnectionCounter.CONNECTIONS_ABORTED)
         .filter(counter -> frontend.getMetrics().getCount(counter) > 0)
         .forEach(environment.counters()::increment);
   }

@@ -8,8 +8,6 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.frontend.Frontend;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.standby.ForwardingLinks;
-import io.rejoindb.server.standby.MirrorReceiver;
-import io.rejoindb.server.standby.StandbyDialer;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.topology.Topology;
@@ -20,7 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The production mirroring and forwarding of one process. Confined to its core's event loop. */
+/** The production forwarding of one process. Confined to its core's event loop. */
 final class StandbyHost {
   private final Cluster cluster;
   private final ReplicaProcess process;
@@ -28,8 +26,6 @@ final class StandbyHost {
   private final SimulatedEventLoop coreLoop;
   private final Function<ReplicaProcess, StandbyHost> hostFinder;
   private final ForwardingLinks forwardingLinks;
-  private final StandbyDialer mirrorDialer;
-  private final MirrorReceiver mirrorReceiver;
   private final List<PeerConnection.End> sockets = new ArrayList<>();
 
   StandbyHost(
@@ -39,28 +35,19 @@ final class StandbyHost {
       SimulatedEventLoop coreLoop,
       Topology topology,
       Frontend frontend,
-      MirrorReceiver mirrorReceiver,
       Function<ReplicaProcess, StandbyHost> hostFinder) {
     this.cluster = cluster;
     this.process = process;
     this.threads = threads;
     this.coreLoop = coreLoop;
-    this.mirrorReceiver = mirrorReceiver;
     this.hostFinder = hostFinder;
     forwardingLinks =
         new ForwardingLinks(
             process.getMember().name(), coreLoop, this::connect, topology, frontend);
-    mirrorDialer =
-        new StandbyDialer(
-            coreLoop,
-            this::connect,
-            Purpose.MIRROR,
-            (_, channel) -> frontend.getMirror().startMirroring(channel, () -> false));
   }
 
   void onViewChanged(CoreView view) {
     forwardingLinks.onViewChanged(view);
-    mirrorDialer.onViewChanged(view);
   }
 
   void closeSocketsAtExit() {
@@ -78,7 +65,7 @@ final class StandbyHost {
             acceptor
                 .registerSocket(connection.acceptor, purpose)
                 .thenAccept(channel ->
-                    acceptor.acceptChannel(purpose, process.getMember().name(), channel));
+                    acceptor.forwardingLinks.acceptChannel(process.getMember().name(), channel));
         return registerSocket(connection.initiator, purpose);
       }
     }
@@ -89,14 +76,12 @@ final class StandbyHost {
   private CompletableFuture<Channel> registerSocket(PeerConnection.End socket, Purpose purpose) {
     sockets.add(socket);
     Channel channel = socket.channel;
-    if (purpose == Purpose.FORWARDING) {
-      channel
-          .pipeline()
-          .addLast(
-              new LengthFieldBasedFrameDecoder(
-                  purpose.getMaxFrameLength(), 0, Integer.BYTES, 0, Integer.BYTES),
-              new LengthFieldPrepender(Integer.BYTES));
-    }
+    channel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(
+                purpose.getMaxFrameLength(), 0, Integer.BYTES, 0, Integer.BYTES),
+            new LengthFieldPrepender(Integer.BYTES));
     CompletableFuture<Channel> registered = new CompletableFuture<>();
     coreLoop
         .register(channel)
@@ -107,13 +92,5 @@ final class StandbyHost {
               channel.pipeline().addLast(threads.createFailureHandler());
             }));
     return registered;
-  }
-
-  private void acceptChannel(Purpose purpose, MemberName sender, Channel channel) {
-    if (purpose == Purpose.FORWARDING) {
-      forwardingLinks.acceptChannel(sender, channel);
-    } else {
-      mirrorReceiver.acceptChannel(channel);
-    }
   }
 }

@@ -130,18 +130,6 @@ class StandbyTest {
   }
 
   @Test
-  void coldStandbyIsSkippedForAWarmVoter() {
-    group.getCore("C").deliver(replica -> replica.setWarm(true));
-    group.loop.runFor(5 * SECOND);
-    assertThat(group.getStandbyName()).isEqualTo(standby).isNotEqualTo("C");
-
-    group.getProcess("A").stop(SECOND);
-    group.loop.runFor(SECOND);
-
-    assertThat(group.getLeaderName()).isEqualTo("C");
-  }
-
-  @Test
   void followsThePreferenceOfTheBalancer() {
     group.getCore("A").deliver(replica -> replica.setPreferredStandby(new MemberName("B")));
     group.loop.runFor(3 * SECOND);

@@ -15,11 +15,6 @@ public record ReadTurn(int executedCount, NextStep nextStep) {
     /** A log entry that advances the logged clock. */
     CLOCK_ENTRY,
     /** The store has closed or failed, or the connection has closed. */
-    REJECTION;
-
-    /** A shadow session cannot advance the logged clock, and does no long work. */
-    public boolean isSkippedInShadow() {
-      return this == CLOCK_ENTRY || this == LONG_WORKER;
-    }
+    REJECTION
   }
 }

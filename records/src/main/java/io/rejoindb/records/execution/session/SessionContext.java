@@ -1,6 +1,5 @@
 package io.rejoindb.records.execution.session;
 
-import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.keyspace.OwnershipCache;
@@ -22,16 +21,6 @@ public record SessionContext(
     TaskLoop writerLoop,
     Workers workers,
     Consumer<Throwable> failureHandler) {
-  /** The term of a session whose entries are discarded. No leader has it. */
-  public static final Term SHADOW_TERM = new Term(0);
-
-  /**
-   * Returns whether the session's entries are discarded, so that waiting for an effect never ends.
-   */
-  public boolean isShadow() {
-    return session.term().equals(SHADOW_TERM);
-  }
-
   /**
    * Runs {@code action} on a snapshot, on a worker. Returns false if the store is closed or failed.
    */

@@ -27,7 +27,6 @@ final class EntryBuilder {
   private final WriteScheduler scheduler;
   private final RowFetcher fetcher;
   private final ValueStager stager;
-  private final boolean isShadow;
   private final ExecutionListener listener;
   private long lastEntryMillis;
   private @Nullable Proposal openProposal;
@@ -37,7 +36,6 @@ final class EntryBuilder {
     this.state = state;
     this.scheduler = scheduler;
     this.window = window;
-    isShadow = context.isShadow();
     listener = context.port();
     fetcher = new RowFetcher(context, state.keyspace().getForks(), window, scheduler);
     stager = new ValueStager(state.keyspace());
@@ -79,10 +77,8 @@ final class EntryBuilder {
               .getEntries()
               .beginEntry(dueWrite == null ? time : dueWrite.limitTime(time), elapsedMillis);
       listener.onEntryStarted(keyspace.getLoggedClockMillis(), keyspace::getOwnership);
-      if (!isShadow) {
-        sweeper.startSweepIfDue(time, nowNanos);
-        migrator.startStepIfDue(nowNanos);
-      }
+      sweeper.startSweepIfDue(time, nowNanos);
+      migrator.startStepIfDue(nowNanos);
       boolean hasMoreWork;
       if (dueWrite != null) {
         runOnlyMerge(dueWrite.queue, canRunCommands, proposal, nowNanos);

@@ -163,10 +163,10 @@ public final class WriteExecutor {
       }
       buildEntry(entries, time, nowNanos);
       isWaitingForEntries = scheduler.hasRequests() || entries.sweeper.isSweeping();
-      if (entries.migrator.isMigrating() && !context.isShadow()) {
+      if (entries.migrator.isMigrating()) {
         timer.expireBy(nowNanos + FormatMigrator.STEP_INTERVAL_NANOS);
       }
-      if (!entries.sweeper.isSweeping() && !context.isShadow()) {
+      if (!entries.sweeper.isSweeping()) {
         timer.expireBy(
             nowNanos + TimeUnit.MILLISECONDS.toNanos(entries.sweeper.getDelayMillis(time)));
       }

@@ -1,2 +1,0 @@
-/** Sends a sample of a leader's requests to its standby. */
-package io.rejoindb.frontend.mirror;
