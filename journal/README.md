@@ -20,7 +20,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [handover](handover.md): The steps of a planned handover
 - [site-handovers](site-handovers.md): Handovers with many clients on small machines
 - [standby](standby.md): Naming the successor in advance
-- [warm-standby](warm-standby.md): Warming it with mirrored requests
+- [warm-standby](warm-standby.md): Warming it with mirrored requests, since removed
 - [leader-warm-up](leader-warm-up.md): The synthetic warm-up, since replaced
 - [forwarding](forwarding.md): Forwarding requests after a handover
 - [leader-health](leader-health.md): Replacing slow and silent leaders
@@ -98,6 +98,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [start-conditions](start-conditions.md): Waiting for DNS and files at a start
 - [diagnosis](diagnosis.md): Finding the cause of a slow group
 - [security-changes](security-changes.md): Rotating secrets, enabling TLS, and generated manifests
+- [native-executable](native-executable.md): Compiling the servers ahead of time
 - [launcher](launcher.md): Building while replicas run
 - [jvm-options](jvm-options.md): JVM options and the AOT cache
 

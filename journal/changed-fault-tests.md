@@ -427,3 +427,14 @@ None of these has had a second reading.
 - `RecoverySourceTest.restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment` lost its two cases in which a running member finds its last batch damaged. They expected the store alone, in one case without the last entry.
   `restoresTheWholeLogIfTheCopyReplacesItsDamagedLastBatch` has the same steps, and demands all entries.
 - The patches of `MutationTest.missingLogSyncIsDetected` follow the new source text, and still remove every sync of the log.
+
+## The native executable
+
+None of these has had a second reading.
+
+- `RollingUpgradeTest` recognized a started server by the program `java` and its option file. It now also accepts `lib/server/rejoindb-server` of the same image.
+- `EarlySignalTest.exitsWithZeroAfterSigtermDuringTheStartOfTheJvm` sets `REJOINDB_RUNTIME=jvm`. It remains an expected failure, and the native executable has a test of its own.
+- `ForceRecoverTest`, `AbandonedForceRecoverTest` and `DataMemberTest` no longer set `leaders.warm_up = false`, which is now the only behavior.
+- The simulator no longer mirrors requests, so a seed has one event loop fewer, and other random draws. Its members now all report `WARM` unless their stores lag.
+  `StandbyTest.coldStandbyIsSkippedForAWarmVoter` went with `Replica.setWarm`; `SlowStoreTest.handoverSkipsAStandbyWithAnApplyBacklog` covers a lagging standby.
+- The tests of the removed mirror are gone: `ShadowTest`, `ShadowFrontendTest`, `RequestMirrorTest`, `RequestSamplerTest`, `IdleLeaderWarmerTest`, and `ServerProcessTest.warmsOnlyTheStandbyWithMirroredRequestsOverTls`.

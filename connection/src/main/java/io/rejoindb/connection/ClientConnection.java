@@ -232,11 +232,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public boolean isBlocking() {
-    return blocker.isBlocking();
-  }
-
-  @Override
   public void failPushes() {
     pushes.markOverflowed();
     execute(this::advance);

@@ -43,9 +43,6 @@ public interface Connection {
   Exchange startBlocking(
       CommandSpec spec, byte[][] words, Exchange attempt, Waiter.Factory factory);
 
-  /** Returns whether the latest exchange belongs to a command that may block. */
-  boolean isBlocking();
-
   /** Closes the connection, because a message for it is lost. Any thread may call it. */
   void failPushes();
 

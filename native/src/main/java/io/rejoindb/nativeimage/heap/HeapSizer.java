@@ -8,6 +8,9 @@ package io.rejoindb.nativeimage.heap;
 final class HeapSizer {
   static final long MIN_EDEN_BYTES = 4 << 20;
 
+  /** A burst of large requests can make most of eden survive, and the pause must copy that. */
+  static final long MAX_EDEN_BYTES = 128 << 20;
+
   private static final long TARGET_INTERVAL_NANOS = 250_000_000;
 
   /** A larger eden that has not filled in this time is collected anyway, to free its memory. */
@@ -37,7 +40,8 @@ final class HeapSizer {
     boolean isQuiet = hasBecomeQuiet(nowNanos);
     double growth = (double) TARGET_INTERVAL_NANOS / Math.max(1, nowNanos - lastCollectionNanos);
     long targetBytes = isQuiet ? 0 : (long) (edenBytes * Math.max(0.5, Math.min(4, growth)));
-    edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(targetBytes, maxEdenBytes));
+    long limitBytes = Math.min(MAX_EDEN_BYTES, maxEdenBytes);
+    edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(targetBytes, limitBytes));
     lastCollectionNanos = nowNanos;
     long allowedGrowthBytes = Math.max(Math.max(MIN_OLD_GROWTH_BYTES, edenBytes), liveBytes / 2);
     isCompleteCollectionDue = isQuiet || oldBytes > liveBytes + allowedGrowthBytes;

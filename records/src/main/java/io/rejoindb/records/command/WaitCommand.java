@@ -21,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  * by the words that replace that command's last ones.
  */
 public final class WaitCommand {
-  /**
-   * Is in no table, so a request with it is neither forwarded nor mirrored: its waiter is local.
-   */
+  /** Is in no table, so a request with it is not forwarded: its waiter is local. */
   private static final CommandSpec SPEC =
       CommandSpec.createBuilder(CommandSpecs.WAIT.getName(), "record", 2).build();
 

@@ -1,0 +1,54 @@
+package io.rejoindb.nativeimage.heap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeapSizerTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private final HeapSizer sizer = new HeapSizer();
+  private long nowNanos;
+
+  @ParameterizedTest
+  @CsvSource({"2, 256, 4", "128, 256, 32", "4096, 256, 128", "4096, 64, 64", "4096, 0, 4"})
+  void edenHoldsAQuarterSecondOfAllocationsWithinItsLimits(
+      long mibPerSecond, long limitMib, long expectedMib) {
+    fillEdenRepeatedly(mibPerSecond, limitMib);
+
+    assertThat(sizer.getEdenBytes()).isEqualTo(expectedMib << 20);
+    assertThat(sizer.isCompleteCollectionDue()).isFalse();
+  }
+
+  @Test
+  void freesBothGenerationsOnceAfterABurst() {
+    fillEdenRepeatedly(4096, 256);
+    assertThat(sizer.hasBecomeQuiet(nowNanos + SECOND_NANOS)).isFalse();
+    assertThat(sizer.hasBecomeQuiet(nowNanos + 6 * SECOND_NANOS)).isTrue();
+
+    sizer.recordYoungCollection(nowNanos + 6 * SECOND_NANOS, 0, 256 << 20);
+
+    assertThat(sizer.getEdenBytes()).isEqualTo(HeapSizer.MIN_EDEN_BYTES);
+    assertThat(sizer.isCompleteCollectionDue()).isTrue();
+    assertThat(sizer.hasBecomeQuiet(nowNanos + 60 * SECOND_NANOS)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 10, false", "2, 11, true", "100, 150, false", "100, 151, true"})
+  void collectsTheOldGenerationOnceItHasGrown(long liveMib, long oldMib, boolean isExpected) {
+    sizer.recordCompleteCollection(liveMib << 20);
+
+    sizer.recordYoungCollection(SECOND_NANOS, oldMib << 20, 256 << 20);
+
+    assertThat(sizer.isCompleteCollectionDue()).isEqualTo(isExpected);
+  }
+
+  private void fillEdenRepeatedly(long mibPerSecond, long limitMib) {
+    for (int count = 0; count < 10; count++) {
+      nowNanos += SECOND_NANOS * sizer.getEdenBytes() / (mibPerSecond << 20);
+      sizer.recordYoungCollection(nowNanos, 0, limitMib << 20);
+    }
+  }
+}
