@@ -435,6 +435,7 @@ None of these has had a second reading.
 - `RollingUpgradeTest` recognized a started server by the program `java` and its option file. It now also accepts `lib/server/rejoindb-server` of the same image.
 - `EarlySignalTest.exitsWithZeroAfterSigtermDuringTheStartOfTheJvm` sets `REJOINDB_RUNTIME=jvm`. It remains an expected failure, and the native executable has a test of its own.
 - `ForceRecoverTest`, `AbandonedForceRecoverTest` and `DataMemberTest` no longer set `leaders.warm_up = false`, which is now the only behavior.
+- `ProcessFaultsTest` edits `leaders.balance` instead of the removed `leaders.warm_up`, as its example of a setting that `apply-config` does not apply.
 - The simulator no longer mirrors requests, so a seed has one event loop fewer, and other random draws. Its members now all report `WARM` unless their stores lag.
   `StandbyTest.coldStandbyIsSkippedForAWarmVoter` went with `Replica.setWarm`; `SlowStoreTest.handoverSkipsAStandbyWithAnApplyBacklog` covers a lagging standby.
 - The tests of the removed mirror are gone: `ShadowTest`, `ShadowFrontendTest`, `RequestMirrorTest`, `RequestSamplerTest`, `IdleLeaderWarmerTest`, and `ServerProcessTest.warmsOnlyTheStandbyWithMirroredRequestsOverTls`.

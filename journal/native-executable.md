@@ -41,7 +41,7 @@ Of 5,667 classes, 204 were left to run time. Netty's core probes `Unsafe` and re
 ## Failures
 
 A first run of the 326 acceptance tests had eight failures. In five, the safe-to-stop probe could not open an `http` URL, because the builder omits URL protocols unless they are named.
-Three tests assumed a process called `java`. Nothing had failed at build time, which is why CI runs the acceptance tests on this executable.
+Three tests assumed a process called `java`. Nothing had failed at build time.
 
 ## Measurements
 

@@ -107,9 +107,9 @@ class ProcessFaultsTest {
   @Test
   void applyConfigNamesIgnoredSettingsAndTheArchiverExportsItsState() throws Exception {
     Files.writeString(
-        configFile, Files.readString(configFile).replaceFirst(".*warm_up = .*", "warm_up = false"));
+        configFile, Files.readString(configFile).replaceFirst(".*balance = .*", "balance = false"));
     assertThat(Cli.assertSucceeds("apply-config", "--config", configFile))
-        .contains("Not applied to", "leaders.warm_up = true, not this file's false");
+        .contains("Not applied to", "leaders.balance = true, not this file's false");
 
     Address address = cluster.getAddresses().getSpareAddress(MEMBERS.getFirst());
     Path backups = clusters.createDirectory();
