@@ -46,3 +46,14 @@ The controller only decides when to run `rebalance`. The planner has no record o
   The first rule retired names only on dead machines. In 6 of 4,812 seeds, a machine came back just after the replacement, its process exited as superseded, and the listed name blocked a later recovery. A replaced name is now retired wherever it is.
 - The first random seeds demanded convergence whenever at most two members were fenced. Two kinds of run cannot have it. A fenced machine that returns erased before the recovery takes the hook's confirmation with it.
   And where an address names no machine, a member with one fenced and one other volume is ambiguous. Both wait for an operator; the simulator counts them.
+
+## Measurements
+
+All ran on four cores of a busy machine, with loopback machines and nearly empty groups. No controller has run against 400 groups.
+
+| What | Method | Result |
+| --- | --- | --- |
+| From the fence until every group serves | `ControllerTest`: a power cut of two groups, one of which loses two members and the witness | 3.1, 2.5 and 2.9 s. Dead machines refused connections there; silent ones add the status timeout to a round. |
+| From a machine's death until its three names were retired | The example in the manual with four groups and `--replace-after 5s`, once | 10.8 s |
+| The Kubernetes hook's `list` | A real API server with 600 minimal nodes and 2,000 volumes | 0.73, 0.74 and 0.85 s |
+| Random faults | `scripts/simulate run --profile CONTROLLER --count 4812` | No violation. 4,358 seeds converged with no operator, 225 fenced three or more members, and 229 ended in one of the two ambiguous cases. |
