@@ -60,6 +60,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [large-values](large-values.md): Chunks, and small requests beside large ones
 - [range-tombstones](range-tombstones.md): Ranges behind deleted rows
 - [parallel-scans](parallel-scans.md): The scans of YCSB's workload E
+- [request-costs](request-costs.md): What a request of the order workload costs
 - [request-path](request-path.md): The request path as a state machine
 - [pipeline-holes](pipeline-holes.md): Writes that overtook a refused one
 - [fairness](fairness.md): Small requests beside heavy traffic

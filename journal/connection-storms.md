@@ -51,3 +51,8 @@ The remaining delay was not profiled. A `move-leader`, which only makes the same
 
 The scheduler already put light queues first. But a refusal emptied a heavy connection's queue, so its next write counted as light. A queue now counts as backlogged for 2 s after it got more while its first request had waited 50 ms.
 Against 5,000 connections that each wait for their replies, a light one still gets only an equal share.
+
+## SIGTERM again, on the native executable
+
+One run of the same 9,980 connections, on four cores at a load average of 64, had a slowest write of 409 and 358 ms in two stops, and of 620 ms in a `move-leader`.
+So a stop costs no more than the reconnections that any leader change causes. 55 and 10 writes met the close of an idle connection. Nothing was changed; a [gateway](gateway-ordering.md#measurements) avoids both.

@@ -63,4 +63,6 @@ cannot go on without emptying the others twice.
 | Slowest write on 20,000 connections in a leader's restart, ms | 33, 26, 40 | | | Met: 50 |
 
 One client's pipelines of 100 `SET`s ran at 4,396, 13,158 and 13,889 a second by default, at 417, 517 and 548 with `--order connection`, and at 6,431, 12,346 and 15,267 in a namespace.
-No attempt has been made yet to close the gaps.
+
+Two later rounds of unpipelined requests ran on a native gateway without raised inlining limits, on one shared vCPU. It spent 12 to 16 µs in user space and 11 to 14 in the kernel for each, and twemproxy 3 to 4 and 12 to 17.
+So the system calls are no more than twemproxy's. The rest is spread over Netty (15% of the samples), the runtime (13%), `connection` (10%) and `gateway` (5%), with no method above 2.5%. No change was made.
