@@ -67,6 +67,7 @@ def corrupt_long_log(injector):
     for path in cluster.volumes[intact_name].glob(MEMBERSHIP_INDEX_PATTERN):
         path.write_bytes(path.read_bytes()[::-1])
     injector.start_in_random_order(names)
+    injector.declare_awaited_volumes_lost(corrupted_names)
     cluster.wait_until_ready(names)
     cluster.run_tool("verify", "--group", 0, check=False)  # Waits for each replay to end or fail.
     is_set_aside = "VOLUME_CORRUPT" in cluster.log_paths[intact_name].read_text()
@@ -80,19 +81,19 @@ def swap_and_roll_back(injector):
         injector.wait_for_bulk_writes(LARGE_VOLUME_BYTE_COUNT)
     names = injector.list_leader_first()
     lagging_names = names[4:] + injector.list_witnesses()
+    # The other group's watermark would refuse a recovery that lacks the writes, so it must miss them.
+    other_names = cluster.list_members(group=1)
+    cluster.stop_members(other_names)
     snapshots = volumes.take_snapshots(cluster, names[2:4])
     cluster.signal_members(lagging_names, signal.SIGSTOP)
     injector.wait_for_write()
     time.sleep(0.5)
     cluster.stop_members(names + injector.list_witnesses())
     cluster.volumes.update(snapshots)
-    # The other group's watermark would refuse a recovery that lacks the writes.
-    other_names = cluster.list_members(group=1)
-    cluster.stop_members(other_names)
+    cluster.start_members(other_names)
     cluster.start_members(names[2:4] + lagging_names)
     injector.wait_in_refusal(names[2:])
     swap_volumes(injector, names[:2], names[:2])
-    cluster.start_members(other_names)
 
 
 FAULTS = [overload_leader, slow_followers, corrupt_long_log, swap_and_roll_back]

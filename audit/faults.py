@@ -209,12 +209,15 @@ def restart_during_recovery(injector):
     cluster.stop_members(names)
     cluster.volumes.update(snapshots)
     cluster.start_members(names)
+    injector.declare_volumes_lost(names[:2])
     for _ in range(4):
         victims = injector.random.sample(names, injector.random.randint(1, 3))
         cluster.wait_for_state(victims[0], "running")
         time.sleep(injector.random.uniform(0, 0.5))
         cluster.stop_members(victims)
         cluster.start_members(victims)
+    # A restart forgets a declaration.
+    injector.declare_awaited_volumes_lost(names[:2])
 
 
 def hide_last_holder(injector):

@@ -87,6 +87,23 @@ class Injector:
         )
         cluster.run_tool("declare-lost", *names)
 
+    def declare_awaited_volumes_lost(self, damaged_names):
+        """Until group 0 is ready, declares each of `damaged_names` for which a recovery waits."""
+        cluster = self.cluster
+        members = cluster.list_members()
+
+        def declare_and_probe():
+            awaited_names = [
+                damaged_name
+                for damaged_name in damaged_names
+                if any(cluster.has_metric(name, f'awaited="{damaged_name}"') for name in members)
+            ]
+            if awaited_names:
+                cluster.run_tool("declare-lost", *awaited_names, check=False)
+            return all(map(cluster.is_ready, members))
+
+        wait_until(declare_and_probe, f"group 0 is ready without the volumes of {damaged_names}")
+
     def wait_in_refusal(self, names):
         for name in names:
             self.cluster.wait_for_state(name, "running")

@@ -439,3 +439,12 @@ None of these has had a second reading.
 - The simulator no longer mirrors requests, so a seed has one event loop fewer, and other random draws. Its members now all report `WARM` unless their stores lag.
   `StandbyTest.coldStandbyIsSkippedForAWarmVoter` went with `Replica.setWarm`; `SlowStoreTest.handoverSkipsAStandbyWithAnApplyBacklog` covers a lagging standby.
 - The tests of the removed mirror are gone: `ShadowTest`, `ShadowFrontendTest`, `RequestMirrorTest`, `RequestSamplerTest`, `IdleLeaderWarmerTest`, and `ServerProcessTest.warmsOnlyTheStandbyWithMirroredRequestsOverTls`.
+
+## The audit and the recovery rules
+
+Three faults of the audit timed out on both runtimes, since they predate the waits for observers and for unseen volumes.
+
+| Fault | Change |
+| --- | --- |
+| `swap_and_roll_back` | The other group stops before the writes, so that its watermark lacks them, and runs during the recovery. |
+| `restart_during_recovery`, `corrupt_long_log` | The two damaged volumes are declared lost, and only once a recovery waits for them. |
