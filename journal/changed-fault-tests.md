@@ -417,6 +417,7 @@ against the server or a statement of the manual, and each seed passes after its 
 | 97719, 1006606, 1026143 | An unconfirmed group held a read, redirected a later write of its slot, and then got that slot in the ballot. The read was stopped, and the connection [closed](../docs/commands.md#pipelines). The first guess, a slot that returns within a transaction, explained only one seed. | The check excuses a close after such a pair of redirections, if this group owns the slot. |
 | 1003792 | As 77048, at the source of a move to a group that the backup lacked | The check of the copy's epoch allows the largest such error of any group. |
 | 1043958 | A witness's original volume was outdated after its clone had joined, but did not count as damaged. | The operator asks whether the witness's volume matches its seat. |
+| 31054 of 00669617 | A witness was rolled back to before it had stored the history, and so matched no seat. | The same test also requires a history. |
 | 1070511 | `force-recover` dropped a corrupt segment, and the core never learned the log's new base. | The simulated storage runs maintenance after a verification, as the server does. |
 
 ## Copies of batches

@@ -145,6 +145,7 @@ public final class Operator {
         && seat != null
         && seat.isVoter()
         && core != null
+        && core.getStatus().report().history() != null
         && seat.isMatchedBy(core.getStatus().report().generations());
   }
 
