@@ -13,7 +13,7 @@ A profile of the native core threads has 52% in the kernel, and no Java method a
 | --- | --- |
 | Three of six voters confirm a read if the witness is not trusted | **Unsafe**; see below |
 | Three of six commit | It loses a write in `START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS`, and a witness could no longer vouch for an empty volume. Not built. |
-| One follower gets batches of 16 entries, or a heartbeat interval's, and all entries once a commit is late | Built and rejected: 2% fewer cores at saturation, and no better p99 |
+| One follower gets batches of 16 entries, or a heartbeat interval's, and all entries once a commit is late | No gain where the CPUs are the limit, but [probably one on a saturated disk](#batches-on-a-saturated-disk). Not in the product. |
 | A read round waits up to 4 ms for an append, always | Rejected: on an idle machine the read p50 rises from 0.7 to 2.6 ms, and a single client's reads would take 4 ms each |
 | **The same, only while the leader's machine is saturated** | Chosen |
 | Ask the witness at once while no data voter is spare | Built and rejected: 1 to 4% of the p99, for up to one witness sync per write |
@@ -63,6 +63,24 @@ The witness was compared in the simulator, at a round trip of 2 ms and syncs of 
 | At once | The same | 5.92, 5.88, 5.99 | 6.32, 6.38, 6.46 |
 
 So the protocol itself adds 5 to 10% to the p99 of a rolling restart. Any more comes from the CPU time and the syncs of the starts.
+
+## Batches on a saturated disk
+
+We first rejected the batches from runs on tmpfs, where a saved sync is free. They were then compared alone, on top of the paced rounds and of one flush per batch, with 24 native groups on one virtual disk of
+the same kind of VM: `bench --groups 24 --scenario rolling-restart --restart-interval 4s --warm-up 5s --duration 20s`. The runs alternated, each with 120 restarts and without a failed request or a violation.
+
+| | Every follower at once | One follower in batches |
+| --- | --- | --- |
+| Worst group's write p99, ms | 41.5, 29.1, 32.5 | 17.7, 23.9, 21.2 |
+| Write p50, ms | 13.1, 11.8, 13.1 | 5.8, 8.4, 8.1 |
+| Cores per group | 0.80, 0.80, 0.79 | 0.80, 0.80, 0.80 |
+| Thousand device writes/s | 42, 48, 46 | 52, 45, 47 |
+| CPU time that the host withheld, s | 95, 61, 94 | 8, 43, 39 |
+
+Every pair favors the batches. But the host also withheld less in those runs, and these runs cannot tell whether that is a cause or an effect. The device is saturated either way.
+
+The batches are not ready. With them always on, two cases of `DegradedMemberTest` fail, probably because the batched follower's health samples change, and they [raise the p99](hedging.md#rejected-batching-the-appends-to-the-fourth-follower) on a slow network.
+The next step is to enable `SpareVoter` only while the leader's own syncs take several milliseconds. Batching the witness's updates was not tried.
 
 ## Left
 
