@@ -2,6 +2,8 @@ package io.rejoindb.consensus.replication;
 
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.state.Timers;
@@ -11,8 +13,8 @@ import java.util.Deque;
 
 /**
  * Delays commits while a voter outside the quickest quorum lags by more than {@code
- * maxLagByteCount}, but never for a process that catches up to become one. The host bounds its
- * uncommitted proposals, so that slows its clients.
+ * maxLagByteCount}. It does so for a learner only in a group that has lost its last spare voter.
+ * The host bounds its uncommitted proposals, so that slows its clients.
  *
  * <p>The log is accounted in ranges of consecutive entries, and only the last entry of a range is
  * ever delayed. Ranges always commit at the minimum rate of {@link LagCredit}, so a lighter load
@@ -43,6 +45,9 @@ public final class CommitThrottle {
 
   /** When the next range commits at the latest. */
   private long commitDeadline = Timers.MIN_TIME;
+
+  /** From the loss of the last spare voter until all data members vote again. */
+  private boolean awaitsLearners;
 
   public CommitThrottle(Timers timers, ProgressTable followers) {
     this.timers = timers;
@@ -81,11 +86,23 @@ public final class CommitThrottle {
   }
 
   private boolean exceedsMaxLag(Progress progress) {
-    return minMatchIndex.isAfter(progress.getMatchIndex())
-        && followers.getRole(progress) == Role.VOTER;
+    boolean isBehind = minMatchIndex.isAfter(progress.getMatchIndex());
+    return followers.getRole(progress) == Role.VOTER
+        ? isBehind
+        : awaitsLearners && (isBehind || !progress.isCaughtUp());
+  }
+
+  private void updateAwaitsLearners() {
+    Membership membership = followers.getMembership();
+    long voterCount =
+        1 + followers.listResponsiveVoters().stream().filter(voter -> !voter.isWitness()).count();
+    awaitsLearners =
+        voterCount <= Quorum.getDataMajority(membership)
+            || (awaitsLearners && voterCount < membership.countSeats(seat -> !seat.isWitness()));
   }
 
   private void recordCommit(EntryRange range) {
+    updateAwaitsLearners();
     long now = timers.now();
     commitDeadline =
         Math.clamp(commitDeadline, now - MAX_BURST_DURATION, now)

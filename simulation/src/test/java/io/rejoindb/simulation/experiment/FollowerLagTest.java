@@ -84,7 +84,7 @@ class FollowerLagTest {
 
   @Test
   @ExpectedToFail(
-      value = "Commits are not delayed for a learner",
+      value = "Commits are not delayed for a learner beside a spare voter",
       withExceptions = AssertionError.class)
   void promotesLearnerUnderLoadAboveItsRate() {
     restartBehindBacklog(100 << 10);
@@ -102,6 +102,18 @@ class FollowerLagTest {
     for (int second = 0; second < 3; second++) {
       assertThat(runSaturatingLoad(SECOND)).isGreaterThan(steadyWriteCount * 3 / 4);
     }
+  }
+
+  @Test
+  void promotesSlowLearnersOfAGroupThatHasLostItsSpareVoter() {
+    healthy.script().cutPower("D");
+    restartBehindBacklog(100 << 10);
+    healthy.script().restart("D");
+    limitBandwidth("D", 200 << 10);
+
+    runSaturatingLoad(30 * SECOND);
+
+    assertThat(areAllVoters()).isTrue();
   }
 
   @Test
