@@ -1,4 +1,6 @@
 FROM eclipse-temurin:25-jdk AS build
+# For the native executable.
+RUN apt-get update && apt-get install -y --no-install-recommends gcc libc6-dev zlib1g-dev
 WORKDIR /source
 COPY . .
 RUN mkdir /opt/rejoindb \

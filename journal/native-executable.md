@@ -66,6 +66,12 @@ This compiler inlines only methods below a fixed size, so `ArrayList`'s iterator
 | 20, 1, 40 (the default) | 14.7, 15.3 | 263,700, 243,800 | 27 MB | 8.7 |
 | 60, 2, 120 (chosen) | 13.7, 13.5 | 280,900, 265,500 | 40 MB | 9.6 |
 
+### The top rate
+
+The JVM remains faster for a hot group. With `orders` writes alone, 2,048 in flight, and a group of three on 6 vCPUs that other jobs also used, one run gave 20,800 writes/s natively,
+and one 30,700 on the JVM. Before the changes of the heap and of inlining, three runs on 32 idle vCPUs gave 25,500 to 32,600, against 70,000 to 78,000. That was not repeated.
+The profile is flat. Copying arrays, the collector, and `CRC32` through JNI each take a few percent.
+
 ### Mirrored requests
 
 `bench --groups 24 --scenario rolling-restart --restart-interval 4s --warm-up 10s --duration 20s` on tmpfs, with 120 restarts, on an otherwise idle 32-vCPU AMD EPYC VM.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: scripts/build-distribution.sh [OUTPUT_DIRECTORY]
-# Writes rejoindb-VERSION.tar.gz, which runs with only a JDK 25, and prints its path.
+# Writes rejoindb-VERSION.tar.gz, which runs with only a JDK 25, and prints its path. It includes the
+# native executable if this machine can build that.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/find-jdk.sh

@@ -4,9 +4,7 @@
 
 # Sets runtime_setting to native, jvm or auto, or exits with a message.
 parse_runtime_setting() {
-  # The native executable starts in 50 ms and compiles nothing, so use it for many average groups. It
-  # is not the default until the audit has passed on it. See journal/native-executable.md.
-  runtime_setting=${REJOINDB_RUNTIME:-jvm}
+  runtime_setting=${REJOINDB_RUNTIME:-auto}
   case $runtime_setting in native | jvm | auto) return 0 ;; esac
   runtime_setting=$(printf %s "$runtime_setting" | tr -d '[:space:]' | tr AEIJMNOTUV aeijmnotuv)
   case $runtime_setting in native | jvm | auto) return 0 ;; esac
