@@ -122,7 +122,8 @@ The cause was deliberate: commits [followed the learner's rate](follower-lag.md)
 | --- | --- |
 | Delay commits by at most the steady latency | It halves a closed loop, which helps only a learner that is nearly fast enough. It delays an open loop without slowing it. |
 | Promote the learner while it lags | The same delay follows, for a slow voter, and the group would count on a spare that it lacks. |
-| **Never delay commits for it** | Chosen. The price is that a [rolling restart waits](bugs/heavy-load-delays-others.md#a-slow-learner) until the load is slower than the copy. |
+| Never delay commits for it | Built first. The audit's `slow_followers` then failed in all three clusters: under a saturating load, two restarted members stayed learners for 90 s, and the group had no spare voter. |
+| **Delay them only from the loss of the last spare voter until all members vote** | Chosen. A single catch-up delays nothing. The price is that a [rolling restart waits](bugs/heavy-load-delays-others.md#a-slow-learner) until the load is slower than the copy. |
 
 The copy also left the leader, whose link already carries each write four times. The leader offers a voter and an index that this voter has acknowledged in the same term, and the learner fetches the entries
 with the request that the change feed uses. They are thus the leader's own, and no new rule of safety is needed. The leader still sends the first 4 MiB, since a restarted member seldom lacks more.
