@@ -62,7 +62,7 @@ the fields that it needs, for any type. Without a listener nothing is allocated.
 ## Measurements
 
 One group of three and `valkey-benchmark -c 16 -P 8` shared 8 cores with a second cluster and with running tests, so single figures vary by a factor of two.
-These are thousands of requests per second, from one run of 20,000 requests each. Ten million elements were not measured.
+These are thousands of requests per second, from one run of 20,000 requests each. [Ten million elements](streams-and-blocking.md#large-collections-and-old-queues) were measured later.
 
 | Command | 50 elements | 1,000 | 1,000,000 |
 | --- | --- | --- | --- |
