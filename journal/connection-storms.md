@@ -56,3 +56,5 @@ Against 5,000 connections that each wait for their replies, a light one still ge
 
 One run of the same 9,980 connections, on four cores at a load average of 64, had a slowest write of 409 and 358 ms in two stops, and of 620 ms in a `move-leader`.
 So a stop costs no more than the reconnections that any leader change causes. 55 and 10 writes met the close of an idle connection. Nothing was changed; a [gateway](gateway-ordering.md#measurements) avoids both.
+
+The delay has no deterministic test. It is the CPU time of the reconnections, and their count, one for each direct client, is the same whether the delay is short or long.

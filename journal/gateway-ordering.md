@@ -66,3 +66,5 @@ One client's pipelines of 100 `SET`s ran at 4,396, 13,158 and 13,889 a second by
 
 Two later rounds of unpipelined requests ran on a native gateway without raised inlining limits, on one shared vCPU. It spent 12 to 16 µs in user space and 11 to 14 in the kernel for each, and twemproxy 3 to 4 and 12 to 17.
 So the system calls are no more than twemproxy's. The rest is spread over Netty (15% of the samples), the runtime (13%), `connection` (10%) and `gateway` (5%), with no method above 2.5%. No change was made.
+
+The missed targets have no deterministic test, because they compare the CPU time and latency of two programs.

@@ -25,6 +25,7 @@ Only each user's last line is compared, which is the one that a rotation adds.
 
 Refusing every reload that shares no secret with the previous file was rejected. It would forbid an emergency replacement, and the repair of a member that started with a wrong secret.
 Only a line that starts or ends with a secret in use is refused. A process that starts on such a line cannot tell it from a long secret, so `status` also names failed handshakes.
+`ConfigCreatorTest.startRefusesTwoJoinedSecrets` is expected to fail.
 
 ## PEM forms
 

@@ -29,8 +29,21 @@ The simulator had passed, because closing is always allowed. Now the buffer also
 
 ## Results
 
-- 400 seeds of `--profile CHANNELS`: no violation in 13,688 deliveries. 764 subscriptions survived their run's faults, and 103 were closed, in 37 seeds; the causes of those were not examined.
+- 400 seeds of `--profile CHANNELS`: no violation in 13,688 deliveries. 764 subscriptions survived their run's faults, and 103 were closed, in 37 seeds.
 - Real processes, two groups of three: four clients published from scripts through a namespace while its leader was killed. Subscribers at two gateways and at a replica each got all 8,172 messages once and in order.
+
+## Needless closes
+
+The buffer is in memory, and begins at the index at which the store opened. A restarted replica cannot prove that no message precedes that index, even if none was ever published.
+A later run of 400 seeds closed 102 of 877 subscriptions, in 48 gaps. No buffer had overflowed.
+
+| Gaps | Cause | Expected failure in `MessageLogRestartTest` |
+| --- | --- | --- |
+| 42 | A reader followed a moved slot, and asked for messages from before the start of the recipient's buffer | `readerStartsAtATimeBeforeTheRestart` |
+| 6 | A reader's position preceded the index at which the leader's store had opened | `readerBeforeAWriteWithoutMessagesContinues` |
+
+The second needs a recent flush or snapshot, because a restart applies the later entries again. On real processes, a subscriber survived four restarts of its whole group, each right after a write.
+Storing the index and time of the last message would avoid both in a group without recent messages. That is not built.
 
 ## Left out
 

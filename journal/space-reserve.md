@@ -24,3 +24,4 @@ The size of the reserve was not tuned. The retained log counts as used, so a sma
 - Deleted space returns by the ordinary compactions. After a small deletion, a group can keep refusing.
 
 **Test.** `NearlyFullGroupTest`. `FullDiskTest.groupWithEveryDiskFullAcknowledgesOnlyWhatItStored` is unchanged, but the refusal can now precede its first `ENOSPC`.
+`SpaceGuardTest.refusesGrowthIfOnlyTheLeaderHasFreeSpace` is expected to fail. The quota has no test, because it needs a file system with quotas enabled.

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway's users, limits and stop. Key {@code b} is in group 0, and {@code a} in group 1. */
 class GatewayProcessTest {
@@ -89,6 +90,34 @@ class GatewayProcessTest {
 
     cluster.startAll();
     assertThat(connect(gateway).call("INCR b")).isEqualTo("1");
+  }
+
+  /** With one group, only the gateway's watermark shows the rollback. */
+  @Test
+  @ExpectedToFail(
+      value = "force-recover refuses a group that serves, and no other command accepts the loss",
+      withExceptions = AssertionError.class)
+  void rolledBackGroupIsServedOnceTheOperatorAcceptsTheLoss() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    TextConnection client = connect(cluster.startGateway("--timeout=1m"));
+    for (MemberName member : cluster.getLocalNames()) {
+      Path copy = cluster.getVolumes().copyVolume(cluster.getProcess(member));
+      cluster.getVolumes().attachVolume(member, copy);
+    }
+    assertThat(client.call("SET b lost")).isEqualTo("OK");
+    cluster.killAll();
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
+
+    Cli.Result result =
+        Cli.run(
+            "force-recover",
+            "--config=" + cluster.getConfig().getFile(),
+            "--group=0",
+            "--accept-data-loss");
+
+    assertThat(client.call("EXISTS b")).as(result.toString()).isEqualTo("0");
   }
 
   @Test

@@ -1,0 +1,41 @@
+package io.rejoindb.server.volume;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.records.moves.MoveReply.FreeSpace;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SpaceGuardTest {
+  @Test
+  @ExpectedToFail(
+      value = "A leader with free space does not ask its followers",
+      withExceptions = AssertionError.class)
+  void refusesGrowthIfOnlyTheLeaderHasFreeSpace(@TempDir Path directory) throws Exception {
+    List<FreeSpace> followerSpace =
+        List.of(
+            new FreeSpace(new MemberName("orders-0-1"), 1 << 20),
+            new FreeSpace(new MemberName("orders-0-2"), 1 << 20));
+    BlockingQueue<Runnable> checks = new LinkedBlockingQueue<>();
+    SpaceGuard guard =
+        new SpaceGuard(
+            3, checks::add, () -> true, () -> CompletableFuture.completedFuture(followerSpace));
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      assumeTrue(disk.getAvailableBytes() > 2L << 30, "the leader needs 2 GiB of free space");
+      guard.attachVolume(disk);
+
+      checks.take().run();
+
+      assertThat(guard.findShortage()).isNotNull();
+    }
+  }
+}
