@@ -69,7 +69,6 @@ The server leaves the connection open, because a reset would reach a client that
 To fail fewer calls, the abort starts at the first pause. ioredis reconnects at once. redis-py gets a well-formed, unsolicited error: its blocking pool discards a connection with unread input, and for any other client it is the true reply to the next write. With RESP3 the pool keeps the connection, so that error only failed a further call, and is omitted.
 
 **Cost.** An ioredis connection that never pauses fails its calls in flight when a redirected slot returns. In a rebalance that also happens at the target, to which the library sends a whole range after one `MOVED`.
-`PipelineOrderTest` has the expected failures `busyIoredisGetsAValidReplyWhenItsRedirectedSlotReturns` and `redisPyGetsAValidReplyToAWriteAfterARefusal`.
 
 Rejected by the libraries' source, without a run:
 

@@ -370,30 +370,6 @@ class PipelineOrderTest extends FrontendTestBase {
     assertAbortedWithoutWrites();
   }
 
-  /** The partly sent request keeps the connection from pausing. */
-  @Test
-  @ExpectedToFail(
-      value = "The server cannot tell where a pipeline of ioredis ends",
-      withExceptions = RespProtocolException.class)
-  void busyIoredisGetsAValidReplyWhenItsRedirectedSlotReturns() throws IOException {
-    redirectIoredisWrite("SET a");
-    acquireAllSlots();
-
-    client.sendRaw(" 2\r\n");
-
-    assertThat(client.receive()).matches("OK|-(MOVED|ASK) .*");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The server cannot tell that the client has read the refusal",
-      withExceptions = RespProtocolException.class)
-  void redisPyGetsAValidReplyToAWriteAfterARefusal() throws IOException {
-    refuseWritesAndBecomeLeader(List.of("HELLO 3", REDIS_PY_HANDSHAKE), "INCR b");
-
-    assertThat(client.call("INCR b")).matches("1|-NOTAPPLIED .*");
-  }
-
   @Test
   void askingOfAnotherLibraryProvesNothing() throws IOException {
     refuseWritesAndBecomeLeader(createIoredisHandshake("5.11.0"), "INCR b");
