@@ -403,7 +403,7 @@ These await a second reader. [client-profiles](client-profiles.md#second-decisio
 | Test | What changed |
 | --- | --- |
 | `PipelineOrderTest`: redis-py and ioredis | The two expected failures pass, with a malformed reply and no stored key as the result. The tests in which a write succeeded after a pause or after three stopped calls asserted the hole, and now expect the abort. |
-| `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn`: ioredis | Weaker on availability: a caller may see one abort for each slot move. The counters must stay exact, so an aborted write must be unapplied. |
+| `StockClientsTest.countersStayExactWhileTheirSlotAndLeadershipReturn`: ioredis | It allowed one abort for each slot move. **Undone**, with the abort for ioredis: this script and the three ioredis cases of `PipelineOrderTest` are those of 8fd609cb again. |
 
 ## Failures among new seeds
 

@@ -78,3 +78,12 @@ Rejected by the libraries' source, without a run:
 - **Relaying instead of redirecting.** A library learns the owner only from `MOVED`, and a refusal for overload has no other process to go to.
 
 ioredis resends the commands of a redirected pipeline singly, so they can still reach a replica on two connections. That is among the [limits](../docs/guarantees.md#limits).
+
+## Third decision: no abort for ioredis
+
+The abort reordered ioredis's pipelines in 8 of 24 runs of `countersStayExactWhileTheirSlotAndLeadershipReturn`, and within three slot moves in an independent test, on both runtimes. Release 0.2.0 passed 25 moves.
+A log of the library's sends showed why. It fails the commands that are unanswered at the malformed reply, but those that it writes between then and the socket's close get `Connection is closed`.
+It resends each of them 100 ms later to a random node. In a move, the resent commands of a redirected pipeline reach the new owner at just that time.
+
+So the abort replaced a fault that needs a stall within a pipeline, which ioredis sends in one write, by one that needs only a slot move. The earlier rule is back, and commit 07f6e403 has the abort.
+`PipelineOrderTest.pipelineOfIoredisGetsNoHoleAfterAPause` is an expected failure again. An abort only behind refusals was not tried: it has the same race under overload.

@@ -42,7 +42,7 @@ Of 5,667 classes, 204 were left to run time. Netty's core probes `Unsafe` and re
 
 A first run of the 326 acceptance tests had eight failures. In five, the safe-to-stop probe could not open an `http` URL, because the builder omits URL protocols unless they are named.
 Three tests assumed a process called `java`. Nothing had failed at build time.
-A second run, of 359 tests, had one failure, in which two ioredis calls were reordered. It is a [known issue](../docs/known-issues.md), and may not depend on the runtime.
+A second run, of 359 tests, had one failure, in which two ioredis calls were reordered. It [did not depend on the runtime](client-profiles.md#third-decision-no-abort-for-ioredis).
 
 ## Measurements
 

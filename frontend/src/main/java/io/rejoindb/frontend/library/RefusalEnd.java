@@ -12,8 +12,8 @@ public enum RefusalEnd {
   NEXT_CALL,
 
   /**
-   * A new connection, which the library must open itself. After a close by the server, it would
-   * resend the unanswered commands in a random order.
+   * The end of the pipeline. The library resends each redirected or unanswered command by itself,
+   * so a close would not keep a later one from being executed, but would shuffle the resent ones.
    */
-  PROTOCOL_ABORT
+  PIPELINE_END
 }

@@ -34,11 +34,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code NEXT_CALL}: behind a redirection, blocked requests get {@code ASK} to this replica,
  *       until a command proves that a new call has started; see {@link #tryStartCall}. Behind a
  *       refusal, or if no proof comes, a {@link ProtocolAbort} ends the connection.
- *   <li>{@code PROTOCOL_ABORT}: a {@link ProtocolAbort} ends the connection, at the first pause or
- *       blocked request.
+ *   <li>{@code PIPELINE_END}: the errors are forgotten at the end of their pipeline. Only here can
+ *       a pause within a pipeline let a write pass.
  * </ul>
- *
- * <p>Pauses thus decide only how many calls fail. They never let a write pass.
  */
 public final class PipelineOrder {
   private enum State {
@@ -218,8 +216,7 @@ public final class PipelineOrder {
    */
   private Reply blockRequest(
       RecordExchange request, int slot, Reply error, boolean areAllSlotsBlocked) {
-    if (getRefusalEnd() == RefusalEnd.PROTOCOL_ABORT
-        || (getRefusalEnd() == RefusalEnd.NEXT_CALL && !isProofExpected(error))) {
+    if (getRefusalEnd() == RefusalEnd.NEXT_CALL && !isProofExpected(error)) {
       abort.startAt(request);
       return ProtocolAbort.ERROR;
     }
@@ -229,7 +226,9 @@ public final class PipelineOrder {
     }
     if (!areAllSlotsBlocked) {
       withheldExchange = withheldExchange == null ? request : withheldExchange;
-    } else if (unansweredRequest == null && !request.isInTransaction()) {
+    } else if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
+        && unansweredRequest == null
+        && !request.isInTransaction()) {
       unansweredRequest = request;
       connection.getSession().quit();
     }
@@ -274,6 +273,7 @@ public final class PipelineOrder {
       endWithholding(hasPaused);
     } else if (!state.isWithholding() && (hasPaused || pauses.haveMovedSlotsPaused())) {
       sequence.endRedirection();
+      forgetErrorsOfEndedPipeline();
     }
     if (hasPaused) {
       abortIdleConnection();
@@ -290,9 +290,7 @@ public final class PipelineOrder {
     if (connection.getReplies().getQueuedCount() > 0) {
       return;
     }
-    if (getRefusalEnd() == RefusalEnd.PROTOCOL_ABORT) {
-      abort.sendMalformedReply();
-    } else if (getRefusalEnd() == RefusalEnd.NEXT_CALL
+    if (getRefusalEnd() == RefusalEnd.NEXT_CALL
         && hasReportedRefusal
         && connection.getSession().getVersion() == RespVersion.RESP2) {
       // With RESP3, redis-py takes unread input for a push message, and keeps the connection.
@@ -314,10 +312,17 @@ public final class PipelineOrder {
       // Writes to other slots may be in flight, and one of them may yet be refused.
       sequence.endRedirection();
     }
+    forgetErrorsOfEndedPipeline();
     // Without a pause, no later write is known to be outside the pipeline.
     if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
         && (!hasPaused || (wasBlocked && !client.isTransactionActive()))) {
       connection.getSession().quit();
+    }
+  }
+
+  private void forgetErrorsOfEndedPipeline() {
+    if (getRefusalEnd() == RefusalEnd.PIPELINE_END) {
+      sequence.clearEndedRefusals();
     }
   }
 
