@@ -271,6 +271,16 @@ class PipelineOrderTest extends FrontendTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The server cannot tell that the client has read the refusal",
+      withExceptions = RespProtocolException.class)
+  void redisPyGetsAValidReplyToAWriteAfterARefusal() throws IOException {
+    refuseWritesAndBecomeLeader(List.of("HELLO 3", REDIS_PY_HANDSHAKE), "INCR b");
+
+    assertThat(client.call("INCR b")).matches("1|-NOTAPPLIED .*");
+  }
+
+  @Test
   void refusalOfRedisPyWithResp3AbortsOnlyALaterWrite() throws IOException {
     refuseWritesAndBecomeLeader(List.of("HELLO 3", REDIS_PY_HANDSHAKE), "INCR b");
 
