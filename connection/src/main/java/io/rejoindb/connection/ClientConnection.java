@@ -493,7 +493,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   private void onSent() {
     lastProgressNanos = loop.getNanos();
-    if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0) {
+    if (!isAdvancing || reader.hasInput() || writer.getQueuedCount() > 0 || !pushes.isEmpty()) {
       advance();
     }
   }

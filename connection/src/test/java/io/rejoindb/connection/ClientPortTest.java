@@ -38,6 +38,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A port with fixed loops and a back end whose requests the test answers. */
 class ClientPortTest {
@@ -161,6 +163,16 @@ class ClientPortTest {
     assertThat(isQueued.join()).isTrue();
     assertThat(client.receive().equals(value)).isTrue();
     assertThat(client.receive()).isEqualTo("[message]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600_000, 900_000})
+  void sendsAPushThatExceedsOnePass(int byteCount) throws Exception {
+    String payload = "v".repeat(byteCount);
+
+    assertThat(backend.connection.push(PushMessage.of(Reply.bulk(payload)))).isTrue();
+
+    assertThat(client.receive().length()).isEqualTo(byteCount + "[]".length());
   }
 
   @Test

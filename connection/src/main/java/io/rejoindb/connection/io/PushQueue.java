@@ -59,7 +59,7 @@ public final class PushQueue {
     reservation.release();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return isEmpty;
   }
 

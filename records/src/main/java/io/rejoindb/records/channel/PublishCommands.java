@@ -4,6 +4,7 @@ import io.rejoindb.commands.channel.ChannelMessage;
 import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -30,6 +31,10 @@ public final class PublishCommands {
     if (!keyspace.getFormat().isAtLeast(GroupFormat.V6)) {
       throw new CommandException(
           "ERR publishing needs group format 6; run 'rejoindb finalize-upgrade' once all replicas are upgraded");
+    }
+    if (keyspace.getOwnership().assignments().stream().noneMatch(SlotAssignment::isOwned)) {
+      throw new CommandException(
+          "ERR this group owns no slot, so no subscriber reads it; publish at a gateway or at a group with slots");
     }
     ChannelMessage message = ChannelMessage.ofCommand(arguments.commandName(), arguments.words());
     Arguments.checkKeyLength(message.channel());
