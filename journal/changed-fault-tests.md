@@ -449,3 +449,5 @@ Three faults of the audit timed out on both runtimes, since they predate the wai
 | --- | --- |
 | `swap_and_roll_back` | The other group stops before the writes, so that its watermark lacks them, and runs during the recovery. |
 | `restart_during_recovery`, `corrupt_long_log` | The two damaged volumes are declared lost, and only once a recovery waits for them. |
+
+`PipelineOrderTest.redirectedPipelineOfRedisPyGetsNoHoleAfterAnyNumberOfStalls` became an expected failure for small calls, and expects a close for large ones, when [that abort was withdrawn](client-profiles.md#third-decision-no-abort-for-ioredis). This has had no second reader.

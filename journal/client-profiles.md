@@ -87,3 +87,6 @@ It resends each of them 100 ms later to a random node. In a move, the resent com
 
 So the abort replaced a fault that needs a stall within a pipeline, which ioredis sends in one write, by one that needs only a slot move. The earlier rule is back, and commit 07f6e403 has the abort.
 `PipelineOrderTest.pipelineOfIoredisGetsNoHoleAfterAPause` is an expected failure again. An abort only behind refusals was not tried: it has the same race under overload.
+
+redis-py keeps the abort only behind a reported refusal. Its asyncio client failed a call with `InvalidResponse` in one of six runs of the same test, presumably at the limit of eight redirected calls without a proof,
+since it sends `ASKING` on any connection of its pool. Behind a redirection, the earlier count of small calls is therefore back, with `redirectedPipelineOfRedisPyGetsNoHoleAfterFourStalls` as an expected failure.

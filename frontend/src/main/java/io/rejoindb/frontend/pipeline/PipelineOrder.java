@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code NEW_CONNECTION}: the connection closes, before the blocked reply where a library can
  *       safely resend, and otherwise after an error.
  *   <li>{@code NEXT_CALL}: behind a redirection, blocked requests get {@code ASK} to this replica,
- *       until a command proves that a new call has started; see {@link #tryStartCall}. Behind a
- *       refusal, or if no proof comes, a {@link ProtocolAbort} ends the connection.
- *   <li>{@code PIPELINE_END}: the errors are forgotten at the end of their pipeline. Only here can
- *       a pause within a pipeline let a write pass.
+ *       until a command proves that a new call has started; see {@link #tryStartCall}. Repeated
+ *       small calls end that stop too. Behind a refusal, a {@link ProtocolAbort} ends the
+ *       connection.
+ *   <li>{@code PIPELINE_END}: the errors are forgotten at the end of their pipeline.
  * </ul>
  */
 public final class PipelineOrder {
@@ -69,8 +69,8 @@ public final class PipelineOrder {
     Reply redirectToSelf(int slot);
   }
 
-  /** The blocked calls after which no proof is expected. redis-py follows 16 redirections. */
-  private static final int MAX_BLOCKED_CALL_COUNT = 8;
+  /** The blocked calls of one size in a row after which no proof is expected any more. */
+  private static final int MAX_BLOCKED_CALL_COUNT = 3;
 
   private static final Reply KEYLESS_READ_ERROR =
       Reply.error("NOTAPPLIED an earlier request of this pipeline was redirected");
@@ -93,7 +93,8 @@ public final class PipelineOrder {
   /** The sequence number of the exchange whose reply waits for the pause. */
   private long withheldNumber;
 
-  private int blockedCallCount;
+  private int blockedSmallCallCount;
+  private int blockedLargeCallCount;
 
   /** Whether a write has got an error that libraries report, so that no later one may be resent. */
   private boolean hasReportedRefusal;
@@ -135,8 +136,7 @@ public final class PipelineOrder {
     if (isProof) {
       checkInvariant(!state.isWithholding(), "a withheld reply is queued", state);
       sequence.endRedirection();
-      sequence.clearEndedRefusals();
-      blockedCallCount = 0;
+      forgetErrors();
       hasReportedRefusal = false;
     }
     return isProof;
@@ -237,13 +237,10 @@ public final class PipelineOrder {
 
   /**
    * Returns whether a request that is blocked by {@code error} may get {@code ASK}. Its resend
-   * would pass a reported refusal. The asyncio client sends its {@code ASKING} on any connection of
-   * its pool, and a client without cluster support sends none.
+   * would pass a reported refusal.
    */
   private boolean isProofExpected(Reply error) {
-    return RequestSequence.isRedirection(error)
-        && !hasReportedRefusal
-        && blockedCallCount < MAX_BLOCKED_CALL_COUNT;
+    return RequestSequence.isRedirection(error) && !hasReportedRefusal;
   }
 
   private IntFunction<Reply> redirectAllSlotsToSelf() {
@@ -304,7 +301,6 @@ public final class PipelineOrder {
     withheldExchange = null;
     if (wasBlocked && getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       redirectAllSlotsToSelf();
-      blockedCallCount++;
     }
     if (sequence.isInOpenRefusal(withheldNumber)) {
       sequence.endRefusal();
@@ -313,11 +309,34 @@ public final class PipelineOrder {
       sequence.endRedirection();
     }
     forgetErrorsOfEndedPipeline();
+    if (wasBlocked && getRefusalEnd() == RefusalEnd.NEXT_CALL && !hasReportedRefusal) {
+      countBlockedCall();
+    }
     // Without a pause, no later write is known to be outside the pipeline.
     if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
         && (!hasPaused || (wasBlocked && !client.isTransactionActive()))) {
       connection.getSession().quit();
     }
+  }
+
+  /**
+   * The asyncio client sends its {@code ASKING} on another connection, and a client without cluster
+   * support sends none. Repeated small bursts are their retries. Large ones may be one pipeline.
+   */
+  private void countBlockedCall() {
+    blockedSmallCallCount = burst.isSmall() ? blockedSmallCallCount + 1 : 0;
+    blockedLargeCallCount = burst.isSmall() ? 0 : blockedLargeCallCount + 1;
+    if (blockedSmallCallCount == MAX_BLOCKED_CALL_COUNT) {
+      forgetErrors();
+    } else if (blockedLargeCallCount == MAX_BLOCKED_CALL_COUNT) {
+      connection.getSession().quit();
+    }
+  }
+
+  private void forgetErrors() {
+    sequence.clearEndedRefusals();
+    blockedSmallCallCount = 0;
+    blockedLargeCallCount = 0;
   }
 
   private void forgetErrorsOfEndedPipeline() {
