@@ -451,3 +451,7 @@ Three faults of the audit timed out on both runtimes, since they predate the wai
 | `restart_during_recovery`, `corrupt_long_log` | The two damaged volumes are declared lost, and only once a recovery waits for them. |
 
 `PipelineOrderTest.redirectedPipelineOfRedisPyGetsNoHoleAfterAnyNumberOfStalls` became an expected failure for small calls, and expects a close for large ones, when [that abort was withdrawn](client-profiles.md#third-decision-no-abort-for-ioredis). This has had no second reader.
+
+The audit then ran on the native executable. With its volumes on tmpfs, all three clusters passed. On a disk that six clusters and a build shared, `slow_followers` timed out in the four that ran it at the same moment, and the other two passed the whole audit.
+In the two failures whose logs were read, the paused followers' writes had stalled for 3 s, so they were [made absent](outside-evidence.md#zone-outages), and the fault then killed two of the three remaining voters.
+That wait is safe, but it is a cost of the short absence timeout: had they stayed voters, the group would have had a quorum once their disks caught up.
