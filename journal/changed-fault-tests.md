@@ -220,7 +220,7 @@ These follow the changed promises of [outside evidence](outside-evidence.md). No
 
 ## The deletion of the code for older peers
 
-By the change's author; no second reader has judged these yet.
+By the change's author. The last section judges the second row.
 
 | Test | What changed | Why |
 | --- | --- | --- |
@@ -247,7 +247,7 @@ These await a second reader. [client-profiles](client-profiles.md) gives the rea
 
 ## Backup and tools
 
-These await a second reader. [latest-restore-point](latest-restore-point.md) and the files in `bugs` give the reasons.
+The last section judges the cases of `RestoreCompletenessTest`; the unit tests await a second reader. [latest-restore-point](latest-restore-point.md) and the files in `bugs` give the reasons.
 
 | Test | What changed |
 | --- | --- |
@@ -366,10 +366,10 @@ Another model that wrote none of the changes read every edit to tests and to the
 ## After the second readings
 
 `MutationTest.missingLogSyncIsDetected` now also removes the sync of the end mark. With only the log's sync removed, 1,020 of 2,000 seeds failed `Convergence` and none gave a wrong answer: the end mark
-reveals the lost tail, and a recovery no longer counts such a volume. With both removed, 3 of 1,000 lose an acknowledged write. The seeds and the assertion are unchanged. This change has had no second reading.
+reveals the lost tail, and a recovery no longer counts such a volume. With both removed, 3 of 1,000 lose an acknowledged write. The seeds and the assertion are unchanged.
 
 The slice report, which `SliceScriptTest` checks, took a stop 38 ms before the logged `ready` of its predecessor for an overlap. That line comes from a poll every 250 ms, while the next member
-polls the probe itself. The report now allows 0.5 s for that. This has had no second reading either.
+polls the probe itself. The report now allows 0.5 s for that.
 
 ## Restored checks
 
@@ -383,7 +383,7 @@ These answer the weaknesses that the second readings found.
 | `Operator.isBehindAbandonedEpoch` | For an unknown history it requires that refusal, other known histories, and no committed write of a client. Counting every acknowledged entry failed seed 2435, in which an unconfirmed leader had committed only its own entries. |
 | The mutants of ballots | `BallotMutationTest` runs the three dropped ones against `RandomBallotsTest`, and one that ignores the rows of unconfirmed owners. |
 
-## Changes to replication that await a second reader
+## Changes to replication
 
 | Test | What changed | Why |
 | --- | --- | --- |
@@ -394,11 +394,11 @@ These answer the weaknesses that the second readings found.
 ## Confirmed slot maps
 
 `SlotMapConfirmerTest` replaces `GossipContactTest`, whose subject, three timeouts, is gone. Its four expected failures and its tests of isolation and pauses now pass in stronger forms.
-Two tests demanded a map that may be wrong: from an idle cluster without any leader, and from an isolated member of a single group, which may have missed an `add-groups`. Both are refused now. This has had no second reading.
+Two tests demanded a map that may be wrong: from an idle cluster without any leader, and from an isolated member of a single group, which may have missed an `add-groups`. Both are refused now.
 
 ## Aborted connections
 
-These await a second reader. [client-profiles](client-profiles.md#second-decision-an-abort-instead-of-a-guess) gives the reasons.
+[client-profiles](client-profiles.md#second-decision-an-abort-instead-of-a-guess) gives the reasons.
 
 | Test | What changed |
 | --- | --- |
@@ -422,16 +422,12 @@ against the server or a statement of the manual, and each seed passes after its 
 
 ## Copies of batches
 
-None of these has had a second reading.
-
 - `LogTest.appendWithoutEndMark` closes the log before it restores `newest-segment`, because closing now writes a mark. The assertions are unchanged.
 - `RecoverySourceTest.restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment` lost its two cases in which a running member finds its last batch damaged. They expected the store alone, in one case without the last entry.
   `restoresTheWholeLogIfTheCopyReplacesItsDamagedLastBatch` has the same steps, and demands all entries.
 - The patches of `MutationTest.missingLogSyncIsDetected` follow the new source text, and still remove every sync of the log.
 
 ## The native executable
-
-None of these has had a second reading.
 
 - `RollingUpgradeTest` recognized a started server by the program `java` and its option file. It now also accepts `lib/server/rejoindb-server` of the same image.
 - `EarlySignalTest.exitsWithZeroAfterSigtermDuringTheStartOfTheJvm` sets `REJOINDB_RUNTIME=jvm`. It remains an expected failure, and the native executable has a test of its own.
@@ -450,8 +446,46 @@ Three faults of the audit timed out on both runtimes, since they predate the wai
 | `swap_and_roll_back` | The other group stops before the writes, so that its watermark lacks them, and runs during the recovery. |
 | `restart_during_recovery`, `corrupt_long_log` | The two damaged volumes are declared lost, and only once a recovery waits for them. |
 
-`PipelineOrderTest.redirectedPipelineOfRedisPyGetsNoHoleAfterAnyNumberOfStalls` became an expected failure for small calls, and expects a close for large ones, when [that abort was withdrawn](client-profiles.md#third-decision-no-abort-for-ioredis). This has had no second reader.
+`PipelineOrderTest.redirectedPipelineOfRedisPyGetsNoHoleAfterAnyNumberOfStalls` became an expected failure for small calls, and expects a close for large ones, when [that abort was withdrawn](client-profiles.md#third-decision-no-abort-for-ioredis).
 
 The audit then ran on the native executable. With its volumes on tmpfs, all three clusters passed. On a disk that six clusters and a build shared, `slow_followers` timed out in the four that ran it at the same moment, and the other two passed the whole audit.
 In the two failures whose logs were read, the paused followers' writes had stalled for 3 s, so they were [made absent](outside-evidence.md#zone-outages), and the fault then killed two of the three remaining voters.
 That wait is safe, but it is a cost of the short absence timeout: had they stayed voters, the group would have had a quorum once their disks caught up.
+
+## Second reading of 8fd609cb to 3b26c2c7
+
+A language model that wrote none of the changes read the edits and deletions of existing tests, checkers, operators, mutants and audit scripts in that range. It ran nothing, so each verdict is an inference from the source.
+Rows marked † are from 4e782122 to 8fd609cb. These are weaker:
+
+| Test | What it could hide | What would restore it |
+| --- | --- | --- |
+| The controller's `MachineFaults.requireAmbiguousInventory` | After any early return of a fenced machine, or on Kubernetes with any ambiguous member, it excuses every failure to converge, whatever its cause, and skips the remaining episodes. That ended 229 of 4,812 seeds. Both intended cases have an expected failure and a known issue. | Require that a recovery waits for exactly such a member, declare it lost, and then require convergence. |
+| `FollowerLagTest`: promotion | A passing test became an expected failure, which allows 5 s instead of 30 s, and so might not notice a fix. The expected failure `promotesLearnerBelowMinimumRate` was **not fixed**: its rate passes only under a lighter load. The known issues state the regression. | Run the expected failure with both rates, for 30 s. |
+| The audit's `restart_during_recovery` | The kills now follow `declare-lost`, and a restart forgets the declaration. The recovery may thus end before the first kill, or wait until after the last, so that none interrupts it. | Declare again after each restart, and require a kill during a recovery. |
+| Mutants `RECOVERY_IGNORES_ADDED_MEMBERS`, `RECOVERY_READS_ONLY_OWN_ADDRESS_FILE`, and † the others with `countOtherVolumesAsHeard` | Each must still give a wrong answer, but nothing shows that the named patch causes it. The added patches are mutants that give wrong answers in other scenarios. | Require that the scenario gives no wrong answer with only the added patches. |
+| `RestoresAreExact` | The allowance for a leader's own clock error follows the stated limit. The check of epochs subtracts that, and also the largest error of any group at any time, so it misses an outdated copy within up to twice the error. | Subtract only the error of the move's source, once. |
+| `ClientConnection.onClosed` | After two redirections of a slot, it excuses a close if any history of the group, even an abandoned one, ends with that slot. It can hide a needless close, but no wrong reply. | Require the current history, and an acquisition after the redirection. |
+| `missingLogSyncIsDetected` | The new patches are equivalent, and leave only the syncs of opening and preallocation. But since † it removes two syncs, so it no longer shows that the seeds notice the loss of one. | Also require any violation with only the segment's sync removed. |
+| `GossipContactTest`, two cases; `PipelineOrderTest`, the two in which redis-py keeps its connection | They required availability that is no longer promised: a map without any leader, and a valid reply after a refusal. The manual states both changes. | Only the former promises |
+| † The slice report | It misses a real overlap of under 0.5 s, twice the interval of the poll. A member that is ready within 0.5 s of its own stop gives a false alarm. | Log the time at which the next member's probe succeeded. |
+| † `RestoreCompletenessTest` | The cases of claims and of older live clusters went with their code. But no test now expects the archiver's `GAP: slots … have no single owner`, which remains. The import and archiver cases are as strict for the new promises. | A unit test of that state |
+
+The others:
+
+| Test | Verdict |
+| --- | --- |
+| `requireRebuild`, `GroupRebuilder`, `MoveRun`, `lacksMajority`, `isBehindAbandonedEpoch`, `declareAwaitedVolumesLost` | Stricter. The last still kills duplicates first, and since seeds 1043958 and 31054 takes a witness's own report as evidence that it does not match. |
+| `BallotMutationTest` | Stricter. It searches 3,000 seeds, so it does not show that the default 200 of `RandomBallotsTest` catch each mutant. |
+| `Operator.declareLost`, `SimulatedStorage`, `START_RETIRED_MEMBERS_BEFORE_OTHER_GROUPS` | As strict. `declare-lost` does address every responder, and the server does run maintenance after a verification. |
+| The audit's `swap_and_roll_back`, `corrupt_long_log` | As strict for the new rules: no watermark can mask the swap, and only corrupted volumes are declared. |
+| `FollowerLagTest`: latency | Fixed. The limit is three quarters of the steady rate, for two rates and three seconds, but the check of the steady rate itself is gone. |
+| `GossipContactTest`: four expected failures | Fixed, in `SlotMapConfirmerTest`. The cold start passes because no map is given without a leader. A confirmed map names every group with slots, but not always the current owner of each. |
+| `PipelineOrderTest`: the rest | Stricter: the expected failure after a refusal is fixed, and that after a redirection remains. The ioredis cases equal those of 8fd609cb. |
+| `RecoverySourceTest`; unlisted: `SlotSizesTest` | Stricter. The latter's expected failure passes with an unchanged body, and a new one has a related input. |
+| `LogTest`, `RollingUpgradeTest`, `EarlySignalTest`, `ForceRecoverTest`, `AbandonedForceRecoverTest`, `DataMemberTest` | As strict |
+| The tests of the mirror, `coldStandbyIsSkippedForAWarmVoter` | Their code is gone, and none was an expected failure. `SlowStoreTest` covers the remaining cause of a cold standby. |
+| Unlisted: `TransactionTest`, `RecordCommandsTest`, `ValkeyDifferentialTest`, `CollectionDurabilityTest`, `GatewayRun`, `SimulatedNetwork`, `RollingRestartScript`, the simulator's workloads | As strict: only new commands are exempt from the comparison with Valkey. Streams take a share of the commands in `COLLECTIONS`. |
+| † `EarlierBuildTest`, `UpgradeWithOtherLayoutTest` | Their promise is gone. Four expected failures were **deleted, not fixed**. Three need a mix with 0.1.0, which is now refused; the fourth, that release's client after a slot move, has no test. |
+| † `SampleVolumesTest` | Stricter: more samples, and `verify` instead of digests |
+
+Not read: new tests and the cases added to existing ones, with a few exceptions; the bodies of most deleted tests of the mirror; and edits that the range both made and replaced, such as those of `ProcessFaultsTest` and the first form of the controller's check.
