@@ -13,3 +13,5 @@
 **Test.** `SlowStoreTest.storeNeverPrecedesTheLogInAFormatOfTheFirstRelease`, and for the real storage `ThreadedReplicaStorageTest.aVolumeThatTheFirstReleaseOpensAppliesOnlySyncedEntries`.
 `EarlierBuildTest.earlierBuildOpensTheVolumeOfALeaderThatCrashedWithAStalledLog` runs the whole case with the real 0.1.0.
 The reproduction waits for the flush that the fix prevents. A copy that tolerates that timeout fails on ad7e6fde, and passes now. Its second reader, an independent test of the disk fixes, found it and the changed scenario as strict.
+
+The test class that is named here was deleted with the [support for peers of 0.1.0](../older-peers.md).

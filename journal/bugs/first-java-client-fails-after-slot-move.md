@@ -10,3 +10,5 @@ Accepting a wrong group in `RJ.SESSION` would remove the check that keeps a clie
 **Test.** `EarlierBuildTest.earlierClientWritesAfterASlotMove`, expected to fail, runs that client.
 
 **Outcome.** That client is no longer supported; the upgrade guide has the step. See [the deletion](../older-peers.md).
+
+The test class that is named here was deleted with the [support for peers of 0.1.0](../older-peers.md).

@@ -19,3 +19,5 @@ Exiting at a mismatch was rejected: one misconfigured process of 0.1.0 would hav
 **Test.** `UpgradeWithOtherLayoutTest`.
 
 **Outcome.** A process that does not compare layouts in its handshake can no longer connect, and the first leader replicates the layout. See [the deletion](../older-peers.md).
+
+The test class that is named here was deleted with the [support for peers of 0.1.0](../older-peers.md).

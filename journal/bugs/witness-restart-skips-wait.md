@@ -16,3 +16,5 @@
   Two expected failures show the limits: `refusesWithoutTheWitnessAfterAllDataMembersRestartAtOnce`, and `EarlierBuildTest.mixedBuildsWaitForTheWitnessBeforeRecoveringFromCopies`.
 
 **Outcome.** The coordinator now saves the position when it refuses, and `refusesWithoutTheWitnessAfterAllDataMembersRestartAtOnce` passes. A witness that starts after the recovery [stops the group](../outside-evidence.md).
+
+The test class that is named here was deleted with the [support for peers of 0.1.0](../older-peers.md).
