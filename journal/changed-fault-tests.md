@@ -489,3 +489,7 @@ The others:
 | † `SampleVolumesTest` | Stricter: more samples, and `verify` instead of digests |
 
 Not read: new tests and the cases added to existing ones, with a few exceptions; the bodies of most deleted tests of the mirror; and edits that the range both made and replaced, such as those of `ProcessFaultsTest` and the first form of the controller's check.
+
+A further model read the same range, agreed, and failed to refute the limits on retired names and on resends over another connection. It added that `restart_during_recovery` no longer tests a recovery without an operator,
+that `swap_and_roll_back` no longer checks the refusal while the observers are down, and that `SimulatedNetwork` now reports partial messages, which delay election timeouts as in the server.
+The holes after stalls of ioredis and redis-py are a trade-off rather than a limit, so they stay among the known issues.
