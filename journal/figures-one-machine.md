@@ -1,5 +1,6 @@
-# Figures of builds up to 4e782122, on one machine
+# Figures of earlier builds, on one machine
 
+[performance.md](../docs/performance.md) has the current figures. Except for [those of 7f6d5a61](#the-last-figures-before-the-native-executable), these are of builds up to 4e782122.
 [scale.md](figures-many-machines.md) has the figures of many groups on many machines, and [benchmarking.md](../docs/benchmarking.md) explains the tools.
 Unless stated, one group of five and a witness share an idle 32-vCPU AMD EPYC VM and one virtual disk with the load generator. Systems and
 builds run alternately, and a cell lists every run.
@@ -7,6 +8,42 @@ builds run alternately, and a cell lists every run.
 **Slower than in 0.1.0:** [reads at top throughput](#short-runs), [commands on thousands of elements](#command-families), and
 [restarts on a saturated machine](#many-groups-on-one-machine). A replica also takes [more memory](#average-group).
 Unless they name 0.2.0, the figures predate the [second sync of each log batch](bugs/lost-log-segment-is-undetected.md), which made a single write 30 to 50% slower.
+
+## The last figures before the native executable
+
+Commit 7f6d5a61 and 0.2.0 (4e782122) both ran on the JVM, with the `orders` workload. No run had a violation or a failed request.
+
+### Four groups with faulty restarts
+
+Four groups, each with 150 writes/s and 625 reads/s. Every replica restarts once; a tenth are killed, and a tenth return on an empty or rolled-back volume.
+
+```sh
+./rejoindb bench --groups 4 --scenario rolling-restart-faulty --warm-up 15s --duration 15s
+```
+
+| | 7f6d5a61 | 0.2.0 |
+| --- | --- | --- |
+| Worst group's write p99, ms | 36, 26, 19 | 17, 21, 31 |
+| Write p50, ms | 5.5, 4.0, 3.9 | 4.7, 4.3, 3.7 |
+| Longest write stall, ms | 96, 57, 92 | 119, 77, 84 |
+| Cores per group, including the starts | 2.8, 2.6, 2.6 | 2.7, 2.6, 2.5 |
+
+A JVM's start was expensive. With many more groups on such a machine, restarts [saturated it](saturated-machine.md), took seconds and failed requests.
+
+### Top rate on cached orders
+
+One group with 1,000 orders and shipments, which fit in its caches, and 512 requests outstanding. The runs are short.
+
+```sh
+./rejoindb bench --concurrency 512 --read-share 0.8 --warm-up 8s --duration 4s --max-read-back-keys 5000
+```
+
+| | 7f6d5a61 | 0.2.0 |
+| --- | --- | --- |
+| Thousand writes/s | 35, 40, 45 | 31, 40, 45 |
+| Thousand reads/s, at the same time | 142, 159, 179 | 123, 159, 179 |
+| Write p99, ms | 18, 17, 10 | 11, 14, 12 |
+| CPU per operation on all replicas, µs | 67, 61, 58 | 72, 61, 55 |
 
 ## Restarts
 
