@@ -25,7 +25,9 @@ Only each user's last line is compared, which is the one that a rotation adds.
 
 Refusing every reload that shares no secret with the previous file was rejected. It would forbid an emergency replacement, and the repair of a member that started with a wrong secret.
 Only a line that starts or ends with a secret in use is refused. A process that starts on such a line cannot tell it from a long secret, so `status` also names failed handshakes.
-`ConfigCreatorTest.startRefusesTwoJoinedSecrets` is expected to fail.
+
+`config create` and the manual's command both make 64 hexadecimal digits, so a line of exactly 128 is now refused as ambiguous. Splitting it was rejected: if it is one secret,
+the process would sign with its first half, and peers of the earlier release would reject it without saying why. Joined secrets of other forms still show only as failed handshakes.
 
 ## PEM forms
 

@@ -7,6 +7,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The secrets directory. A replica needs only the cluster secret and the password hashes; the
@@ -16,12 +17,22 @@ public record Secrets(Path directory) {
   private static final int RANDOM_BYTE_COUNT = 32;
   private static final int MIN_SECRET_LENGTH = 32;
 
+  /** The result of appending a generated secret to another that lacks a final newline. */
+  private static final Pattern JOINED_SECRETS = Pattern.compile("\\p{XDigit}{128}");
+
   /**
    * Returns the keys with which peers authenticate: a process signs with the first, and accepts
    * each.
    */
   public List<String> readClusterSecrets() {
-    return readSecrets(getClusterSecretFile(), 2);
+    List<String> secrets = readSecrets(getClusterSecretFile(), 2);
+    if (secrets.stream().anyMatch(JOINED_SECRETS.asMatchPredicate())) {
+      throw new ConfigException(
+          getClusterSecretFile()
+              + ": a line has 128 hexadecimal digits, like two joined secrets of 64;"
+              + " put each secret on its own line, or use one of another length");
+    }
+    return secrets;
   }
 
   public PasswordHashes readPasswordHashes() {

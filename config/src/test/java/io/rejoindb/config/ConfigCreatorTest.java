@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigCreatorTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 5, 1);
@@ -130,14 +129,11 @@ class ConfigCreatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A starting process cannot tell two joined secrets from a long one",
-      withExceptions = AssertionError.class)
   void startRefusesTwoJoinedSecrets() throws IOException {
     String oldSecret = secrets.readClusterSecrets().getFirst();
     String appendedLine = "0123456789abcdef".repeat(4) + "\n";
     Files.writeString(secrets.getClusterSecretFile(), oldSecret + appendedLine);
 
-    assertThatThrownBy(() -> new LoadedSecrets(secrets)).isInstanceOf(ConfigException.class);
+    assertThatThrownBy(() -> new LoadedSecrets(secrets)).hasMessageContaining("two joined secrets");
   }
 }

@@ -55,6 +55,18 @@ class LocalClusterCommandsTest {
   }
 
   @Test
+  void demoRefusesABasePortThatIsInUse() throws Exception {
+    Path directory = clusters.createDirectory();
+    int basePort = clusters.closeLater(PortRange.reserve(1)).getBasePort();
+
+    Cli.Result result = Cli.run("demo", "--base-port", basePort, "--directory", directory);
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("the ports from " + basePort + " to ");
+    assertThat(Directories.isEmpty(directory)).isTrue();
+  }
+
+  @Test
   void clusterUpReopensItsDataAndLeavesNoProcessEvenIfKilled() throws Exception {
     Path directory = clusters.createDirectory();
     int gatewayPort = clusters.closeLater(PortRange.reserve(21)).getBasePort();

@@ -42,7 +42,7 @@ public final class MemberReplacer {
       boolean hasOldSeat = status.findMember(oldName).isPresent();
       boolean hasNewSeat = status.findMember(newName).isPresent();
       if (!status.hasLeader()) {
-        poller.waitFor("a leader. " + StatusText.formatProblem(status));
+        poller.waitFor("a leader. " + StatusText.formatProblem(status) + " " + status.advice());
       } else if (hasOldSeat == hasNewSeat) {
         throw new AdminException(
             hasNewSeat ? newName + " is a member already" : oldName + " is not a member");

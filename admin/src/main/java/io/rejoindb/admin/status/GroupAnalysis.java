@@ -362,6 +362,8 @@ public final class GroupAnalysis {
         setAsideData.isEmpty()
             ? "In a new cluster, start every replica and run: rejoindb init --config CONFIG."
                 + " Otherwise restart the replicas on their own volumes."
+                + forceRecovery
+                + " --from-backup DIRECTORY"
             : "Keep that data, and restart the other replicas on their own volumes."
                 + forceRecovery);
   }
@@ -411,7 +413,13 @@ public final class GroupAnalysis {
   private Explanation explainMissingObstacle() {
     if (responders.stream().anyMatch(responder -> responder.report().kind() == MemberKind.DATA)) {
       return new Explanation(
-          "No serving leader answered: it is changing, or cannot be reached from here.",
+          responders.stream()
+              .flatMap(responder -> Stream.ofNullable(responder.report().leader()))
+              .filter(leader ->
+                  responders.stream().noneMatch(responder -> responder.name().equals(leader)))
+              .findFirst()
+              .map("Its leader, %s, has just stopped or cannot be reached from here."::formatted)
+              .orElse("It is changing its leader."),
           "Run status again in a few seconds.");
     }
     return members.stream()

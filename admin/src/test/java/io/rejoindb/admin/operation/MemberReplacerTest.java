@@ -41,6 +41,17 @@ class MemberReplacerTest {
   }
 
   @Test
+  void suggestsDeclareLostWhileARecoveryWaitsForTheOldMember() throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.loseQuorum(GROUP, OLD_NAME.value());
+    MemberReplacer replacer = new MemberReplacer(cluster.client);
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
+
+    assertThatThrownBy(() -> replacer.replaceMember(OLD_NAME, NEW_NAME, poller))
+        .hasMessageContaining("Only if the volume is gone for good, use declare-lost");
+  }
+
+  @Test
   void waitsUntilTheMembersOfASingleGroupListTheNewName() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.startUnlistedProcess(NEW_NAME);

@@ -113,6 +113,31 @@ class GroupAnalysisTest {
   }
 
   @Test
+  void advisesARebuildIfEveryReplicaIsEmpty() {
+    cluster.setLeader(GROUP, null);
+    for (FakeProcess process : cluster.getProcesses(GROUP)) {
+      process.wipe();
+      process.obstacle = new RecoveryObstacle(RecoveryObstacle.Kind.NO_MEMBERSHIP, List.of(), "");
+    }
+
+    assertThat(cluster.client.getGroupStatus(GROUP).advice())
+        .contains("rejoindb init", "--group 0 --accept-data-loss --from-backup DIRECTORY");
+  }
+
+  @Test
+  void callsALeaderUnreachableOnlyIfItGaveNoStatus() {
+    cluster.setLeader(GROUP, null);
+    FakeProcess leader = cluster.getProcess("orders-0-0");
+    cluster.getProcess("orders-0-1").heardLeader = leader.name;
+    assertThat(cluster.client.getGroupStatus(GROUP).reason())
+        .isEqualTo("It is changing its leader.");
+
+    leader.running = false;
+    assertThat(cluster.client.getGroupStatus(GROUP).reason())
+        .contains("orders-0-0", "cannot be reached from here");
+  }
+
+  @Test
   void groupIsAvailableWhileItsLeaderServesBesideAnEmptyReplacement() {
     FakeProcess member = cluster.getProcess("orders-0-0");
     Observation leader = cluster.observe(member.name, member.address);

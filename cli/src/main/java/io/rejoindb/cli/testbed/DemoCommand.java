@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +49,12 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Where to create the temporary directory (default: ${DEFAULT-VALUE}).")
   Path parentDirectory = Path.of("/var/tmp"); // /tmp is often in memory, where fsync does nothing.
 
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first of the consecutive loopback ports (default: a free range).")
+  @Nullable Integer basePort;
+
   @Option(names = "--keep", description = "Keep the logs, volumes and history.")
   boolean keepFiles;
 
@@ -66,7 +73,13 @@ public final class DemoCommand implements Callable<Integer> {
     LocalOptions options =
         LocalOptions.create(Launcher.getCurrent(), directory)
             .withProxiedGroups(plan.getProxiedGroupCount());
-    LocalCluster cluster = LocalCluster.create(layout, options, Map.of());
+    LocalCluster cluster;
+    try {
+      cluster = LocalCluster.create(layout, options, Map.of(), basePort);
+    } catch (IOException failure) {
+      Directories.deleteTree(directory);
+      throw failure;
+    }
     try (ExitCleanup _ = new ExitCleanup(() -> cleanUp(cluster, directory))) {
       boolean isSuccess = false;
       try {

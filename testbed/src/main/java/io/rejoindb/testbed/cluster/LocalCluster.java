@@ -77,10 +77,21 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster create(
       ClusterLayout layout, LocalOptions options, Map<String, Object> settings) throws IOException {
-    int processCount = layout.getAllProcesses().size();
+    return create(layout, options, settings, null);
+  }
+
+  /** As above, with the ports from {@code basePort} on unless that is null. */
+  public static LocalCluster create(
+      ClusterLayout layout,
+      LocalOptions options,
+      Map<String, Object> settings,
+      @Nullable Integer basePort)
+      throws IOException {
+    int portCount =
+        Addresses.computePortCount(
+            layout.getAllProcesses().size(), options.proxiedGroupCount() > 0);
     PortRange ports =
-        PortRange.reserve(
-            Addresses.computePortCount(processCount, options.proxiedGroupCount() > 0));
+        basePort == null ? PortRange.reserve(portCount) : PortRange.reserveAt(basePort, portCount);
     var addresses = ConfigCreator.assignLoopbackAddresses(layout, ports.getBasePort());
     return new LocalCluster(
         ConfigCreator.createCluster(options.directory(), layout, addresses, settings),

@@ -25,6 +25,7 @@ public final class PortRange implements AutoCloseable {
   private static final int DEFAULT_EPHEMERAL_START = 32_768;
   private static final int CANDIDATE_PORT_COUNT = 13_768;
   private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
+  private static final int MAX_PORT = 65_535;
   private static final int MAX_ATTEMPT_COUNT = 200;
 
   /** Never closed: closing any descriptor of a file releases all of the JVM's locks on it. */
@@ -41,18 +42,41 @@ public final class PortRange implements AutoCloseable {
     int firstPort = Math.max(FIRST_UNPRIVILEGED_PORT, portLimit - CANDIDATE_PORT_COUNT);
     int lastBasePort = portLimit - portCount;
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && lastBasePort >= firstPort; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(firstPort, lastBasePort + 1);
-      FileLock lock = tryLock(basePort, portCount);
-      if (lock != null) {
-        if (areFree(basePort, portCount)) {
-          return new PortRange(lock);
-        }
-        lock.release();
+      PortRange range =
+          tryReserve(ThreadLocalRandom.current().nextInt(firstPort, lastBasePort + 1), portCount);
+      if (range != null) {
+        return range;
       }
     }
     throw new IOException(
         "found no %d consecutive free ports from %d to %d"
             .formatted(portCount, firstPort, portLimit - 1));
+  }
+
+  /** Reserves {@code portCount} ports from {@code basePort} on, or throws if one is in use. */
+  public static synchronized PortRange reserveAt(int basePort, int portCount) throws IOException {
+    int lastPort = basePort + portCount - 1;
+    PortRange range =
+        basePort >= 1 && basePort <= MAX_PORT - portCount + 1
+            ? tryReserve(basePort, portCount)
+            : null;
+    if (range == null) {
+      throw new IOException(
+          "expected the ports from %d to %d to be valid and free".formatted(basePort, lastPort));
+    }
+    return range;
+  }
+
+  private static @Nullable PortRange tryReserve(int basePort, int portCount) throws IOException {
+    FileLock lock = tryLock(basePort, portCount);
+    if (lock == null) {
+      return null;
+    }
+    if (areFree(basePort, portCount)) {
+      return new PortRange(lock);
+    }
+    lock.release();
+    return null;
   }
 
   public int getBasePort() {
