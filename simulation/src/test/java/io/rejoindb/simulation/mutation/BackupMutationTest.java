@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,10 +41,9 @@ class BackupMutationTest {
     var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runner.apply(MutantRunner.BACKUPS, seed))
-                .anyMatch(name -> name.matches(invariantPattern)))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> runner.apply(MutantRunner.BACKUPS, seed).matches(invariantPattern)))
         .as(description)
         .isTrue();
   }

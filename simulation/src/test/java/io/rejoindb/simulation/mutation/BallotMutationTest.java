@@ -6,7 +6,6 @@ import io.rejoindb.records.RandomBallotsTest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,9 +47,7 @@ class BallotMutationTest {
             List.of(new Patch(className, original, replacement)), classDirectory, Runner.class);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .anyMatch(seed -> runner.apply("", seed).contains(assertion)))
+            SeedSearch.hasMatch(MAX_SEED_COUNT, seed -> runner.apply("", seed).contains(assertion)))
         .as("one of %d seeds fails on '%s' if %s", MAX_SEED_COUNT, assertion, description)
         .isTrue();
   }

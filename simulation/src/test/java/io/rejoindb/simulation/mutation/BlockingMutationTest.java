@@ -47,9 +47,9 @@ class BlockingMutationTest {
         MutantLoader.loadRunner(
             List.of(new Patch(className, original, replacement)), classDirectory);
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .anyMatch(seed -> runner.apply(MutantRunner.BLOCKING, seed).equals(invariant)))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> runner.apply(MutantRunner.BLOCKING, seed).equals(invariant)))
         .as(description)
         .isTrue();
   }

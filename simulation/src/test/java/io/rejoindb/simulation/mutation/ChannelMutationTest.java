@@ -42,9 +42,9 @@ class ChannelMutationTest {
             List.of(new Patch(className, original, replacement)), classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .anyMatch(seed -> runner.apply(MutantRunner.CHANNELS, seed).equals(invariant)))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> runner.apply(MutantRunner.CHANNELS, seed).equals(invariant)))
         .as(description)
         .isTrue();
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,9 +69,7 @@ class ClockMutationTest {
 
   private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
     var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
-    return LongStream.range(0, MAX_SEED_COUNT)
-        .parallel()
-        .mapToObj(seed -> runner.apply(scenario, seed))
-        .anyMatch(invariant::equals);
+    return SeedSearch.hasMatch(
+        MAX_SEED_COUNT, seed -> runner.apply(scenario, seed).equals(invariant));
   }
 }

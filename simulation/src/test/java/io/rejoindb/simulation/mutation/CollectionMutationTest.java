@@ -45,10 +45,9 @@ class CollectionMutationTest {
             List.of(new Patch(className, original, replacement)), classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runner.apply(MutantRunner.COLLECTIONS, seed))
-                .anyMatch(invariant::equals))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> runner.apply(MutantRunner.COLLECTIONS, seed).equals(invariant)))
         .as(description)
         .isTrue();
   }

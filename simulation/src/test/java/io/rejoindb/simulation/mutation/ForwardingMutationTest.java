@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.simulation.fault.RepeatedHandovers;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,12 +36,12 @@ class ForwardingMutationTest {
     var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .mapToObj(index ->
-                    runner.apply(
-                        MutantRunner.LEADER_CHANGES, index * RepeatedHandovers.SEED_INTERVAL))
-                .anyMatch(name -> name.matches(invariantPattern)))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                index ->
+                    runner
+                        .apply(MutantRunner.LEADER_CHANGES, index * RepeatedHandovers.SEED_INTERVAL)
+                        .matches(invariantPattern)))
         .as(description)
         .isTrue();
   }

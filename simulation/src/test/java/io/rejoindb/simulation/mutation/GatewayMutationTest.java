@@ -54,9 +54,8 @@ class GatewayMutationTest {
     var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .anyMatch(seed -> runner.apply(MutantRunner.GATEWAY, seed).equals(invariant)))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT, seed -> runner.apply(MutantRunner.GATEWAY, seed).equals(invariant)))
         .as(description)
         .isTrue();
   }

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.mutation;
 
 import io.rejoindb.simulation.scenario.Scenario;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A weakened rule of the protocol, as patches to the source, with the scenario that exposes it. */
 @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
@@ -42,16 +43,16 @@ enum Mutation {
       new Patch("ReplicaState", ".withNewGeneration(generation)", "")),
   SUPERSEDED_PROCESS_REPORTS(
       Scenario.ANSWER_WITH_SUPERSEDED_PROCESS,
-      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes("),
-      countOtherVolumesAsHeard()),
+      List.of(countOtherVolumesAsHeard()),
+      new Patch("Evidence", "&& latest.supersedes(", "&& false && latest.supersedes(")),
   REFUSED_PROCESS_COUNTS_WITHOUT_DONOR(
       Scenario.SWAP_HOLDER_WITH_OTHER_GROUP,
       new Patch("Evidence", "&& !listDonors(seat).isEmpty()", "")),
 
   RECOVERY_IGNORES_VERIFYING_DONOR(
       Scenario.START_EMPTY_BESIDE_VERIFYING_DONOR,
+      List.of(countOtherVolumesAsHeard()),
       new Patch("Assessor", "if (verification != null)", "if (false)"),
-      countOtherVolumesAsHeard(),
       new Patch(
           "Evidence",
           "all.addAll(others);",
@@ -90,8 +91,8 @@ enum Mutation {
 
   LISTED_GENERATION_PREVENTS_SUPERSESSION(
       Scenario.REPLACE_CLONE_BY_ORIGINAL,
-      new Patch("AdmissionState", ".filter(state::hasOpened)", ""),
-      countOtherVolumesAsHeard()),
+      List.of(countOtherVolumesAsHeard()),
+      new Patch("AdmissionState", ".filter(state::hasOpened)", "")),
   DECLARATION_IS_PERSISTED(
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(
@@ -163,11 +164,11 @@ enum Mutation {
           """)),
   LOG_DISCARDED_WITH_STORE(
       Scenario.ROLL_BACK_TWO_BESIDE_DISCARDED_STORE,
+      List.of(countOtherVolumesAsHeard()),
       new Patch(
           "ImageInstaller",
           "previous.store().close();",
-          "previous.store().close(); root.setDataAside();"),
-      countOtherVolumesAsHeard()),
+          "previous.store().close(); root.setDataAside();")),
   ACKNOWLEDGEMENT_COUNTS_BY_NAME(
       Scenario.ACKNOWLEDGE_THROUGH_CLONE,
       new Patch(
@@ -212,21 +213,19 @@ enum Mutation {
               + " || evidence.isHeard(seat) ||")),
   RECOVERY_PRECEDES_WITNESS_VETO(
       Scenario.START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS,
-      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null"),
-      countOtherVolumesAsHeard()),
+      List.of(countOtherVolumesAsHeard()),
+      new Patch("RecoveryConditions", "findSilentWitnessObstacle(evidence, damaged)", "null")),
   RECOVERY_IGNORES_ADDED_MEMBERS(
       Scenario.START_RETIRED_MEMBERS,
-      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()"),
-      skipReplacementSync(),
-      countOtherVolumesAsHeard()),
+      List.of(skipReplacementSync(), countOtherVolumesAsHeard()),
+      new Patch("Announcer", "addedMembers.listNames()", "java.util.List.of()")),
   RECOVERY_READS_ONLY_OWN_ADDRESS_FILE(
       Scenario.START_RETIRED_MEMBERS_WITH_OUTDATED_FILES,
+      List.of(skipReplacementSync(), countOtherVolumesAsHeard()),
       new Patch(
           "RecoveryConditions",
           "other.report().addedMembers().stream()",
-          "evidence.getOwn().report().addedMembers().stream()"),
-      skipReplacementSync(),
-      countOtherVolumesAsHeard()),
+          "evidence.getOwn().report().addedMembers().stream()")),
   REPLACEMENT_IS_NOT_SYNCED(Scenario.START_RETIRED_MEMBERS_ON_OLD_VOLUMES, skipReplacementSync()),
   TIMEOUT_REPLACES_OBSERVERS(
       Scenario.RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS,
@@ -245,22 +244,37 @@ enum Mutation {
   /** Rule 7 of release 0.1.0. */
   WITNESS_IS_ALWAYS_TRUSTED(
       Scenario.ROLL_BACK_WITNESS_AND_TWO_HOLDERS,
-      new Patch("RecoveryConditions", "other.report().trustsWitness()", "true"),
-      setWitnessTrust(false)),
+      List.of(setWitnessTrust(false)),
+      new Patch("RecoveryConditions", "other.report().trustsWitness()", "true")),
   WITNESS_POSITION_IGNORED(
       Scenario.ROLL_BACK_TWO_HOLDERS_WITH_WITNESS,
-      setWitnessTrust(true),
+      List.of(setWitnessTrust(true)),
       new Patch("RecoveryConditions", "&& witnessAhead.isEmpty()", ""),
       new Patch("RecoveryConditions", "if (witnessAhead.isPresent())", "if (false)"),
       new Patch("DivergenceMonitor", "else if (committed != null)", "else if (false)"),
       new Patch("Participant", "&& !log.getLastPosition().isAfter(prepare.lastPosition())", ""));
 
   final Scenario scenario;
-  final List<Patch> patches;
+
+  /**
+   * Patches that only expose the mutation, and give no wrong answer in its scenario by themselves.
+   */
+  final List<Patch> auxiliaryPatches;
+
+  private final List<Patch> patches;
 
   Mutation(Scenario scenario, Patch... patches) {
+    this(scenario, List.of(), patches);
+  }
+
+  Mutation(Scenario scenario, List<Patch> auxiliaryPatches, Patch... patches) {
     this.scenario = scenario;
+    this.auxiliaryPatches = auxiliaryPatches;
     this.patches = List.of(patches);
+  }
+
+  List<Patch> listAllPatches() {
+    return Stream.concat(patches.stream(), auxiliaryPatches.stream()).toList();
   }
 
   /** Gives every random seed the setting under which a mutant has an effect. */

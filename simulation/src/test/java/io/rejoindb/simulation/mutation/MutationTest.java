@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Shows that the checkers can fail, and that each rule is needed. {@code ScenarioTest} shows that
@@ -29,14 +31,31 @@ class MutationTest {
           "CommittedEntriesAgree",
           "OneCommittingLeaderPerTerm");
 
+  private static final Patch MISSING_SEGMENT_SYNC =
+      new Patch("SegmentWriter", "file.sync(); } else { file.syncWith(copyFile); }", "}");
+
   @TempDir Path classDirectory;
 
   @ParameterizedTest
   @EnumSource
   void mutantGivesWrongAnswerInItsScenario(Mutation mutation) throws Exception {
-    var runner = MutantLoader.loadRunner(mutation.patches, classDirectory);
+    var runner = MutantLoader.loadRunner(mutation.listAllPatches(), classDirectory);
 
     assertThat(runner.apply(mutation.scenario.name(), 0L)).isIn(WRONG_ANSWERS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMutationsWithAuxiliaryPatches")
+  void auxiliaryPatchesAloneGiveNoWrongAnswer(Mutation mutation) throws Exception {
+    var runner = MutantLoader.loadRunner(mutation.auxiliaryPatches, classDirectory);
+
+    assertThat(runner.apply(mutation.scenario.name(), 0L)).isEmpty();
+  }
+
+  static List<Mutation> listMutationsWithAuxiliaryPatches() {
+    return Stream.of(Mutation.values())
+        .filter(mutation -> !mutation.auxiliaryPatches.isEmpty())
+        .toList();
   }
 
   /** Guards the fault mix: it must stay hostile enough to find these without a script. */
@@ -51,7 +70,7 @@ class MutationTest {
     "VOTER_BECOMES_ABSENT_AT_ONCE, MembershipMovesOneStep",
   })
   void randomFaultsExposeMutant(Mutation mutation, String invariant) throws Exception {
-    assertRandomFaultsBreak(mutation.patches, invariant);
+    assertRandomFaultsBreak(mutation.listAllPatches(), invariant);
   }
 
   /** Each refinement of recovery and of elections is needed for its scenario to end. */
@@ -183,13 +202,18 @@ class MutationTest {
         "RefusedVolumesAreUnchanged");
   }
 
+  @Test
+  void missingSegmentSyncIsDetected() throws Exception {
+    assertRandomFaultsBreak(List.of(MISSING_SEGMENT_SYNC), "CrashesCorruptNothing");
+  }
+
   /** A synced end mark would reveal the lost tail, and turn the wrong answer into a refusal. */
   @Test
   void missingLogSyncIsDetected() throws Exception {
     var runner =
         MutantLoader.loadRunner(
             List.of(
-                new Patch("SegmentWriter", "file.sync(); } else { file.syncWith(copyFile); }", "}"),
+                MISSING_SEGMENT_SYNC,
                 new Patch(
                     "NewestSegmentFile",
                     "writeMark(file, mark); file.sync();",
@@ -197,10 +221,9 @@ class MutationTest {
             classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS, seed))
-                .anyMatch(WRONG_ANSWERS::contains))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> WRONG_ANSWERS.contains(runner.apply(MutantRunner.RANDOM_FAULTS, seed))))
         .isTrue();
   }
 
@@ -242,10 +265,10 @@ class MutationTest {
     var runner = MutantLoader.loadRunner(patches, classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runner.apply(MutantRunner.RANDOM_FAULTS_ALL_CHECKERS, seed))
-                .anyMatch(invariant::equals))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed ->
+                    runner.apply(MutantRunner.RANDOM_FAULTS_ALL_CHECKERS, seed).equals(invariant)))
         .as("one of %d seeds breaks %s", MAX_SEED_COUNT, invariant)
         .isTrue();
   }

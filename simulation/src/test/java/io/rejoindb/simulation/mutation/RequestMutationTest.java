@@ -35,8 +35,10 @@ class RequestMutationTest {
     System.setProperty(mutation.getPropertyName(), "true");
     try {
       assertThat(
-              runSeeds(mutation.getScenarioName(), MAX_SEED_COUNT)
-                  .anyMatch(mutation.invariant::equals))
+              SeedSearch.hasMatch(
+                  MAX_SEED_COUNT,
+                  seed ->
+                      runner.apply(mutation.getScenarioName(), seed).equals(mutation.invariant)))
           .as("one of %d seeds breaks %s", MAX_SEED_COUNT, mutation.invariant)
           .isTrue();
     } finally {

@@ -40,10 +40,9 @@ class ScriptMutationTest {
             List.of(new Patch(className, original, replacement)), classDirectory);
 
     assertThat(
-            LongStream.range(0, MAX_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runner.apply(MutantRunner.SCRIPTS, seed))
-                .anyMatch("RepliesAreLinearizable"::equals))
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> runner.apply(MutantRunner.SCRIPTS, seed).equals("RepliesAreLinearizable")))
         .as(description)
         .isTrue();
   }
