@@ -1,6 +1,7 @@
 // Usage: queue-and-lock.js HOST:PORT
-// Runs a BullMQ queue and a redlock until its input ends, and prints one line for each event.
+// Runs a BullMQ queue, a consumer group and a redlock until its input ends, and prints one line for each event.
 // Exits with an error at the first failed call. QueueAndLockTest checks the events.
+import assert from 'node:assert/strict';
 import { setTimeout } from 'node:timers/promises';
 import { Queue, Worker } from 'bullmq';
 import Redis from 'ioredis';
@@ -34,6 +35,35 @@ async function runJobs() {
   }
 }
 
+async function runConsumerGroup() {
+  const producer = connect();
+  await producer.xgroup('CREATE', 'events', 'workers', '0', 'MKSTREAM');
+  let acknowledgedCount = 0;
+  async function consumeEntries(name) {
+    const client = connect();
+    for (;;) {
+      const reply = await client.xreadgroup('GROUP', 'workers', name, 'COUNT', 3, 'BLOCK', 1000, 'STREAMS', 'events', '>');
+      for (const [id, [, number]] of reply?.[0][1] ?? []) {
+        console.log(`delivered ${number}`);
+        assert.equal(await client.xack('events', 'workers', id), 1);
+        acknowledgedCount++;
+      }
+    }
+  }
+  ['first', 'second', 'third'].forEach(consumeEntries);
+  let entryCount = 0;
+  while (isRunning) {
+    await producer.xadd('events', '*', 'number', ++entryCount);
+    console.log(`appended ${entryCount}`);
+    await setTimeout(5);
+  }
+  while (acknowledgedCount < entryCount) {
+    await setTimeout(20);
+  }
+  assert.equal(await producer.xlen('events'), entryCount);
+  assert.equal((await producer.xpending('events', 'workers'))[0], 0);
+}
+
 // The read and the write are separate commands, so only the lock prevents a lost update.
 async function incrementUnderLock() {
   const client = connect();
@@ -49,5 +79,5 @@ async function incrementUnderLock() {
   }
 }
 
-await Promise.all([runJobs(), incrementUnderLock(), incrementUnderLock(), incrementUnderLock()]);
+await Promise.all([runJobs(), runConsumerGroup(), incrementUnderLock(), incrementUnderLock(), incrementUnderLock()]);
 process.exit(0);

@@ -21,8 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Unmodified BullMQ and redlock use a namespace while the fake scheduler mistreats one leader after
- * another. Every job must run exactly once, and no two clients may hold the lock.
+ * Unmodified BullMQ and redlock, and a consumer group, use a namespace while the fake scheduler
+ * mistreats one leader after another. Every job and entry must be delivered exactly once, and no
+ * two clients may hold the lock.
  */
 class QueueAndLockTest {
   private static final List<FaultKind> FAULTS =
@@ -70,13 +71,17 @@ class QueueAndLockTest {
     assertThat(program.waitFor(LocalCluster.TIMEOUT)).as("all jobs are completed").isTrue();
     assertThat(program.exitValue()).isZero();
     assertThat(readEvents("processed").stream().sorted().toList()).isEqualTo(readEvents("added"));
+    assertThat(readEvents("delivered").stream().sorted().toList())
+        .isEqualTo(readEvents("appended"));
     List<Integer> counts = readEvents("locked");
     assertThat(counts).isEqualTo(IntStream.rangeClosed(1, counts.size()).boxed().toList());
-    System.out.println(readEvents("added").size() + " jobs, " + counts.size() + " locks");
+    System.out.printf(
+        "%d jobs, %d entries, %d locks%n",
+        readEvents("added").size(), readEvents("appended").size(), counts.size());
   }
 
   private void waitForProgress() throws Exception {
-    for (String kind : List.of("processed", "locked")) {
+    for (String kind : List.of("processed", "delivered", "locked")) {
       int targetCount = readEvents(kind).size() + 10;
       Conditions.waitUntil(
           "further events of the kind " + kind,
