@@ -11,7 +11,8 @@ Only the chosen design was built.
 | Option | Why not, or why |
 | --- | --- |
 | Send one `RESTORE` for each key | A collection of over about 100,000 elements exceeds the limit of one request. |
-| Act as a replica of the source | It could follow later writes, but would have to execute Valkey's command stream, across slots. `valkey-cli --rdb` already fetches a snapshot. |
+| Act as a replica of the source | It could follow later writes, but would have to execute Valkey's command stream, across slots. `--source` only fetches a snapshot, with `SYNC`. |
+| `SCAN` and `DUMP` on a running source | It works where `SYNC` is forbidden, but is no snapshot, and one large key blocks the source. |
 | **Decode each value into the elements of `RJ.LOAD`, and convert the file to the lines of an export** | Staging, pacing, resumption and the checks after a forced recovery exist there. It costs a temporary file, and two more passes. `RESTORE` uses the same decoder. |
 
 `DUMP` writes only plain encodings, apart from the listpacks that a stream requires. Valkey converts them as it loads.

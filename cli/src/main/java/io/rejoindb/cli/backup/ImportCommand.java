@@ -5,6 +5,7 @@ import io.rejoindb.backup.export.RdbSurvey;
 import io.rejoindb.backup.export.RecordImport;
 import io.rejoindb.backup.export.RecordImport.Resumption;
 import io.rejoindb.backup.export.WriteCounts;
+import io.rejoindb.backup.valkey.ValkeySource;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
@@ -27,13 +28,14 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Write the records in files of JSON lines, or in RDB files of Valkey or Redis, to a live cluster.",
+      "Write the records in files of JSON lines, in RDB files, or in a running Valkey or Redis, to a live cluster.",
       "It checks every line first. Run it again to resume after an interruption."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ImportCommand implements Callable<Integer> {
   @Mixin WriteOptions write;
   @Mixin RdbOptions rdb;
+  @Mixin SourceOptions sourceOptions;
   @Mixin ReportOptions report;
 
   @Option(
@@ -52,15 +54,22 @@ public final class ImportCommand implements Callable<Integer> {
           "Resume although keys that were imported no longer exist, and leave them deleted.")
   boolean keepsDeleted;
 
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "PATH",
-      description = "A file, or the directory of an export.")
-  List<Path> paths;
+  @Parameters(paramLabel = "PATH", description = "A file, or the directory of an export.")
+  List<Path> inputPaths = List.of();
 
   @Override
   public Integer call() throws IOException {
     Resumption resumption = selectResumption();
+    try (ValkeySource source = sourceOptions.createSource(report::printProgress)) {
+      if (inputPaths.isEmpty() == (source == null)) {
+        throw new ConfigException("pass either PATH or --source");
+      }
+      return importPaths(
+          source == null ? inputPaths : source.fetchSnapshots(progressDirectory), resumption);
+    }
+  }
+
+  private int importPaths(List<Path> paths, Resumption resumption) throws IOException {
     Map<Path, RdbConverter> converters = rdb.createConverters(paths, report::printProgress);
     List<RdbSurvey> surveys = new ArrayList<>();
     for (RdbConverter converter : converters.values()) {
