@@ -32,6 +32,11 @@ public final class Condition {
     return hasField(key, field, operator, Long.toString(operand));
   }
 
+  /** Holds if the record does not exist, or is a hash without {@code field}. */
+  public static Condition isFieldMissing(String key, String field) {
+    return new Condition(key, "NOFIELD", field);
+  }
+
   /** Holds if the record is a string whose value passes the comparison. */
   public static Condition hasValue(String key, Comparison operator, String operand) {
     return new Condition(key, "VALUE", operator.name(), operand);

@@ -9,19 +9,26 @@ public final class Range {
 
   private final String prefix;
   private final byte @Nullable [] afterKey;
+  private final @Nullable String beforeKey;
   private final int limit;
   private final boolean isReversed;
 
-  private Range(String prefix, byte @Nullable [] afterKey, int limit, boolean isReversed) {
+  private Range(
+      String prefix,
+      byte @Nullable [] afterKey,
+      @Nullable String beforeKey,
+      int limit,
+      boolean isReversed) {
     this.prefix = prefix;
     this.afterKey = afterKey;
+    this.beforeKey = beforeKey;
     this.limit = limit;
     this.isReversed = isReversed;
   }
 
   /** Returns the ascending range of keys that start with {@code prefix}, which has a hash tag. */
   public static Range ofPrefix(String prefix) {
-    return new Range(prefix, null, DEFAULT_LIMIT, false);
+    return new Range(prefix, null, null, DEFAULT_LIMIT, false);
   }
 
   /** Returns a copy that starts after {@code key}, in the direction of the scan. */
@@ -30,17 +37,22 @@ public final class Range {
   }
 
   Range after(byte[] key) {
-    return new Range(prefix, key, limit, isReversed);
+    return new Range(prefix, key, beforeKey, limit, isReversed);
+  }
+
+  /** Returns a copy that ends before {@code key}, in the direction of the scan. */
+  public Range before(String key) {
+    return new Range(prefix, afterKey, key, limit, isReversed);
   }
 
   /** Returns a copy with at most {@code rowCount} rows in a page. Default: 100. */
   public Range limit(int rowCount) {
-    return new Range(prefix, afterKey, rowCount, isReversed);
+    return new Range(prefix, afterKey, beforeKey, rowCount, isReversed);
   }
 
   /** Returns a copy in descending order. */
   public Range descending() {
-    return new Range(prefix, afterKey, limit, true);
+    return new Range(prefix, afterKey, beforeKey, limit, true);
   }
 
   boolean isLong() {
@@ -51,6 +63,9 @@ public final class Range {
     Arguments arguments = new Arguments("RJ.RANGE", prefix, "LIMIT").add(limit);
     if (afterKey != null) {
       arguments.add("AFTER").add(afterKey);
+    }
+    if (beforeKey != null) {
+      arguments.add("BEFORE").add(beforeKey);
     }
     return isReversed ? arguments.add("REVERSE") : arguments;
   }

@@ -63,6 +63,17 @@ class RecordCommandsTest extends ServingFixture {
   }
 
   @Test
+  void rangeEndsBeforeItsBoundInBothDirections() {
+    callAll(4, index -> "SET {s}" + index + " v");
+    assertThat(client.call("RJ.RANGE {s} BEFORE {s}2 LIMIT 2"))
+        .isEqualTo("[nil [[{s}0 1 v] [{s}1 2 v]]]");
+    assertThat(client.call("RJ.RANGE {s} AFTER {s}0 BEFORE {s}15")).isEqualTo("[nil [[{s}1 2 v]]]");
+    assertThat(client.call("RJ.RANGE {s} REVERSE BEFORE {s}2")).isEqualTo("[nil [[{s}3 4 v]]]");
+    assertThat(client.call("RJ.RANGE {s} AFTER {s}2 BEFORE {s}1")).isEqualTo("[nil []]");
+    assertThat(client.call("RJ.RANGE {s} BEFORE")).startsWith("ERR syntax error");
+  }
+
+  @Test
   void rangeInATransactionMergesUnappliedChanges() {
     callAll(4, index -> "SET {s}" + index + " v");
     leader.setApplyHeld(true);
@@ -158,7 +169,8 @@ class RecordCommandsTest extends ServingFixture {
   @CsvSource({
     "{o}s VALUE EQ 10, 1", "{o}s VALUE EQ 10.0, 0", "{o}s VALUE NE 9, 1", "{o}s VALUE GT 9, 1",
     "{o}s VALUE LE 1e1, 1", "{o}s VALUE LT 10, 0", "{o}s FIELD f NE x, 0", "{o}h VALUE NE x, 0",
-    "{o}h FIELD f GE 0, 0", "{o}h FIELD g NE x, 0", "{o}h FIELD f EQ text, 1", "{o}x VERSION 0, 1"
+    "{o}h FIELD f GE 0, 0", "{o}h FIELD g NE x, 0", "{o}h FIELD f EQ text, 1", "{o}x VERSION 0, 1",
+    "{o}h NOFIELD f, 0", "{o}h NOFIELD g, 1", "{o}x NOFIELD f, 1", "{o}s NOFIELD f, 0"
   })
   void evaluatesConditions(String condition, int expected) {
     client.call("SET {o}s 10");

@@ -53,6 +53,8 @@ class GatewayCommandsTest {
     assertThat(
             client.call("RJ.ONCE a a RJ.TXN b IF a VALUE EQ 1 DO 3 SET e a DO 4 RJ.RANGE  AFTER e"))
         .matches("\\[1, \\[OK, \\[nil, \\[\\[\\{c}d, \\d+, 2]]]]]");
+    assertThat(client.call("RJ.TXN h IF h NOFIELD f DO 4 RJ.RANGE  BEFORE e"))
+        .matches("\\[1, \\[\\[nil, \\[\\[a, \\d+, 1]]]]]");
     assertThat(client.sendPipeline("SET  ", "GETDEL ", "RPUSH l 1", "LMPOP 2 m l LEFT"))
         .containsExactly("OK", "", "1", "[l, [1]]");
     assertThat(client.call("WATCH " + String.join(" ", listKeys(5_000)))).isEqualTo("OK");

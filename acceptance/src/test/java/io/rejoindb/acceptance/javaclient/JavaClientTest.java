@@ -256,6 +256,7 @@ class JavaClientTest {
         new Transaction()
             .require(Condition.exists(truck))
             .require(hasCapacity)
+            .require(Condition.isFieldMissing(truck, "departure"))
             .add(book)
             .add(readVersion)
             .build();
@@ -286,6 +287,8 @@ class JavaClientTest {
     RangePage page = client.execute(Commands.getRange(range.descending().after(keys.get(2))));
     assertThat(page.records()).map(StoredRecord::key).containsExactly(keys.get(1), keys.get(0));
     assertThat(page.next()).isEmpty();
+    assertThat(client.streamRange(range.before(keys.get(12))).map(StoredRecord::key))
+        .isEqualTo(keys.subList(0, 12));
     Condition isScanned = Condition.hasValue(keys.get(0), Comparison.EQ, "scanned");
     assertThat(
             client

@@ -162,7 +162,7 @@ public final class Namespace {
         yield reply -> mapTransactionReply(stepMappers, reply);
       }
       case "rj.range" -> {
-        replaceAfterKey(arguments, replacements);
+        replaceRangeBounds(arguments, replacements);
         yield this::mapRangeReply;
       }
       case "lmpop", "zmpop", "blmpop", "bzmpop", "blpop", "brpop", "bzpopmin", "bzpopmax" ->
@@ -176,9 +176,10 @@ public final class Namespace {
     };
   }
 
-  private void replaceAfterKey(Arguments arguments, IdentityHashMap<byte[], byte[]> replacements) {
+  private void replaceRangeBounds(
+      Arguments arguments, IdentityHashMap<byte[], byte[]> replacements) {
     for (int index = 2; index + 1 < arguments.getCount(); index++) {
-      if (arguments.getKeyword(index).equals("AFTER")) {
+      if (arguments.isKeyword(index, "AFTER") || arguments.isKeyword(index, "BEFORE")) {
         byte[] key = arguments.getBytes(++index);
         replacements.put(key, addPrefix(key));
       }

@@ -31,7 +31,8 @@ public final class TransactionSyntax {
     MISSING(0),
     VERSION(1),
     VALUE(2),
-    FIELD(3);
+    FIELD(3),
+    NOFIELD(1);
 
     private final int operandCount;
 
@@ -110,7 +111,7 @@ public final class TransactionSyntax {
       return ConditionKind.valueOf(keyword);
     } catch (IllegalArgumentException _) {
       throw new CommandException(
-          "ERR unknown condition '%s'; expected EXISTS, MISSING, VERSION, VALUE or FIELD"
+          "ERR unknown condition '%s'; expected EXISTS, MISSING, VERSION, VALUE, FIELD or NOFIELD"
               .formatted(arguments.getText(index)));
     }
   }

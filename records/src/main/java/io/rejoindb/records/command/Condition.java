@@ -38,6 +38,10 @@ record Condition(BooleanSupplier predicate) {
         Predicate<byte[]> comparison = parseComparison(keyspace, arguments, index + 1);
         yield new Condition(() -> testField(keyspace, key, field, comparison));
       }
+      case NOFIELD -> {
+        byte[] field = arguments.getBytes(index);
+        yield new Condition(() -> isFieldMissing(keyspace, key, field));
+      }
     };
   }
 
@@ -64,6 +68,13 @@ record Condition(BooleanSupplier predicate) {
             ? HashType.INSTANCE.createReader(keyspace, record).getValue(field)
             : null;
     return value != null && comparison.test(value);
+  }
+
+  private static boolean isFieldMissing(KeyspaceReader keyspace, byte[] key, byte[] field) {
+    StoredRecord record = keyspace.findRecord(key);
+    return record == null
+        || (HashType.INSTANCE.isTypeOf(record)
+            && !HashType.INSTANCE.createReader(keyspace, record).hasElement(field));
   }
 
   private static Predicate<byte[]> parseComparison(

@@ -82,11 +82,13 @@ final class RecordCommands {
       throw new CommandException("ERR the prefix must include a whole, non-empty {tag}");
     }
     byte[] afterKey = null;
+    byte[] beforeKey = null;
     long limit = DEFAULT_PAGE_SIZE;
     ScanOrder order = ScanOrder.ASCENDING;
     for (int index = 2; index < arguments.getCount(); index++) {
       switch (arguments.getKeyword(index)) {
         case "AFTER" -> afterKey = arguments.getBytes(++index);
+        case "BEFORE" -> beforeKey = arguments.getBytes(++index);
         case "LIMIT" -> limit = arguments.getLong(++index);
         case "REVERSE" -> order = ScanOrder.DESCENDING;
         default -> throw Arguments.createSyntaxError();
@@ -95,15 +97,20 @@ final class RecordCommands {
     if (limit < 1) {
       throw new CommandException("ERR LIMIT must be positive, but is " + limit);
     }
-    if (afterKey != null) {
-      Arguments.checkKeyLength(afterKey);
-      RowKey after = RowKeys.forRecord(HashSlots.computeSlot(prefix), afterKey);
-      range =
-          order == ScanOrder.ASCENDING
-              ? range.startAt(after.getSuccessor())
-              : range.endBefore(after);
+    byte[] lowerKey = order == ScanOrder.ASCENDING ? afterKey : beforeKey;
+    byte[] upperKey = order == ScanOrder.ASCENDING ? beforeKey : afterKey;
+    if (lowerKey != null) {
+      range = range.startAt(createBound(prefix, lowerKey).getSuccessor());
+    }
+    if (upperKey != null) {
+      range = range.endBefore(createBound(prefix, upperKey));
     }
     return readPage(keyspace, range, order, Math.min(limit, MAX_PAGE_SIZE));
+  }
+
+  private static RowKey createBound(byte[] prefix, byte[] key) {
+    Arguments.checkKeyLength(key);
+    return RowKeys.forRecord(HashSlots.computeSlot(prefix), key);
   }
 
   private static Reply readPage(
