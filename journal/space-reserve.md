@@ -18,10 +18,22 @@ The error is `NOTAPPLIED`, not Valkey's `OOM`: clients retry it, it leaves no ho
 
 The size of the reserve was not tuned. The retained log counts as used, so a small volume refuses when its store has a little over a third of it.
 
+## Deleted space that did not return
+
+`NearlyFullGroupTest` failed once: two minutes after the deletion of all keys, two of three members still lacked the reserve. Its volumes were not kept, and 24 further runs passed.
+Two causes were found, and each has a unit test that times out without its fix.
+
+| Cause | Fix |
+| --- | --- |
+| After one compaction has met `ENOSPC`, RocksDB refuses each one whose *input* does not fit twice, until the failed input fits. A compaction of deleted rows has no output, but was refused forever. A quarter of those runs logged `ENOSPC`, and one replica was seen in this state. | The threshold is the input of the last *admitted* compaction, so the compactor rewrites the smallest file. The Java API has no `Resume`. Turning off `paranoid_checks` would also ignore corruption, and `deleteFilesInRanges` can revive deleted rows. |
+| The peak of the key count was first sampled 2 s after a start. A native group can delete its keys and write a few new ones before that, and the store's size then counted as live. So it did after a restart that followed the deletion. | The peak starts from the key count at the open, scaled by the tombstones in the files. |
+
+The compaction after a mass deletion no longer rewrites the blob files on an estimate from key counts, which could fill the disk again. The next poll decides that from their counted garbage.
+
 ## Limits
 
 - A majority with much less space than its leader still fills. So does a quota, which `statfs` does not show.
 - Deleted space returns by the ordinary compactions. After a small deletion, a group can keep refusing.
 
-**Test.** `NearlyFullGroupTest`. `FullDiskTest.groupWithEveryDiskFullAcknowledgesOnlyWhatItStored` is unchanged, but the refusal can now precede its first `ENOSPC`.
+**Test.** `NearlyFullGroupTest`, `WriteStallTest.deletionFreesSpaceAfterACompactionHasFoundTheDiskFull`, `TombstoneTest.massDeletionAroundARestartFreesItsSpace`. `FullDiskTest.groupWithEveryDiskFullAcknowledgesOnlyWhatItStored` is unchanged, but the refusal can now precede its first `ENOSPC`.
 `SpaceGuardTest.refusesGrowthIfOnlyTheLeaderHasFreeSpace` is expected to fail. The quota has no test, because it needs a file system with quotas enabled.

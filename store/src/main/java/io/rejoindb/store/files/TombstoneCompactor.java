@@ -58,7 +58,9 @@ public final class TombstoneCompactor {
         budgetBytes > 0
             && (file = findFile()) != null
             && !hasSnapshotBefore(file.largestSeqno()); ) {
-      budgetBytes -= (double) compactFile(file);
+      long nextLevel = Math.max(file.level() + 1L, database.getLongProperty("rocksdb.base-level"));
+      budgetBytes -=
+          (double) compactFile(file, Math.clamp(nextLevel, 0, database.numberLevels() - 1));
     }
   }
 
@@ -76,14 +78,12 @@ public final class TombstoneCompactor {
         .orElse(null);
   }
 
-  /** Merges {@code file} into the next level, and returns the number of bytes written. */
-  private long compactFile(LiveFileMetaData file) throws RocksDBException {
-    long nextLevel = Math.max(file.level() + 1L, database.getLongProperty("rocksdb.base-level"));
+  /** Merges {@code file} into {@code outputLevel}, and returns the number of bytes written. */
+  public long compactFile(LiveFileMetaData file, int outputLevel) throws RocksDBException {
     try (CompactionOptions options =
         new CompactionOptions()
             .setCompression(CompressionType.DISABLE_COMPRESSION_OPTION) // That of the level.
             .setOutputFileSizeLimit(OUTPUT_FILE_BYTES)) {
-      int outputLevel = Math.clamp(nextLevel, 0, database.numberLevels() - 1);
       List<String> outputPaths =
           database.compactFiles(options, List.of(file.fileName()), outputLevel, 0, null);
       return database.getLiveFilesMetaData().stream()

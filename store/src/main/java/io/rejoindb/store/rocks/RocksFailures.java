@@ -57,4 +57,9 @@ final class RocksFailures {
   private static boolean isIoError(RocksDBException failure, Status.SubCode subCode) {
     return hasCode(failure, Status.Code.IOError) && failure.getStatus().getSubCode() == subCode;
   }
+
+  /** Returns whether RocksDB refused a compaction for space. The Java API lacks that code. */
+  static boolean isCompactionRefused(RocksDBException failure) {
+    return hasCode(failure, Status.Code.Undefined);
+  }
 }

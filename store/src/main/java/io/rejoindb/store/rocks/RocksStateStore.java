@@ -118,7 +118,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   }
 
   /** From here on, only {@link #close} may close the database. */
-  void startCompactor() {
+  void startCompactor() throws RocksDBException {
     compactor.start();
   }
 

@@ -127,6 +127,7 @@ public final class RocksStoreFactory implements StateStore.Factory {
         opened.initializeFormat(emptyStoreFormat);
       }
       opened.validateRows(true);
+      opened.startCompactor();
       store = opened;
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);
@@ -138,7 +139,6 @@ public final class RocksStoreFactory implements StateStore.Factory {
         options.close();
       }
     }
-    store.startCompactor();
     listener.onOpened(store);
     return store;
   }

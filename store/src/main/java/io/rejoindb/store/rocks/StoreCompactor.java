@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -85,8 +88,22 @@ final class StoreCompactor {
     this.listener = listener;
   }
 
-  void start() {
+  /** Precedes the first write, which may be the start of a mass deletion. */
+  void start() throws RocksDBException {
+    peakKeyCount.accumulateAndGet(estimateKeyCountBeforeDeletions(), Math::max);
     thread.start();
+  }
+
+  /** Scales the key count by the share of rows that the tombstones in the files have deleted. */
+  private long estimateKeyCountBeforeDeletions() throws RocksDBException {
+    long rowCount = 0;
+    long tombstoneCount = 0;
+    for (LiveFileMetaData file : database.getLiveFilesMetaData()) {
+      rowCount += file.numEntries() - file.numDeletions();
+      tombstoneCount += file.numDeletions();
+    }
+    long liveRowCount = Math.max(1, rowCount - tombstoneCount);
+    return (long) (readKeyCount() * Math.max(1, (double) rowCount / liveRowCount));
   }
 
   /** Samples the key count, whose peak may be between two polls. */
@@ -169,7 +186,8 @@ final class StoreCompactor {
       if ((isMostlyDeleted || isFragmented || hasGarbage)
           && canCompact
           && 2 * liveBytes < getAvailableBytes()) {
-        compactAllRows(true);
+        // Key counts say nothing about the live blobs. The next poll has their counted garbage.
+        compactAllRows(isFragmented || hasGarbage);
         peakKeyCount.compareAndSet(peakCount, keyCount);
         baselineSizeBytes = store.getSizeBytes();
         baselineKeyCount = Math.max(peakKeyCount.get(), readKeyCount());
@@ -199,8 +217,27 @@ final class StoreCompactor {
       database.compactRange(database.getDefaultColumnFamily(), null, null, options);
       deletionSequence = 0;
       garbage.forgetMeasuredRanges();
+    } catch (RocksDBException failure) {
+      if (RocksFailures.isCompactionRefused(failure)) {
+        rewriteSmallestFile();
+      }
+      throw failure;
     } finally {
       blobCollection.setCollectingAll(false);
+    }
+  }
+
+  /**
+   * After a compaction has found the disk full, RocksDB refuses each one whose input does not fit
+   * twice, however small its output. It lifts that within 5 s once the input of the last admitted
+   * compaction fits, so this has it admit a small one.
+   */
+  private void rewriteSmallestFile() throws RocksDBException {
+    Optional<LiveFileMetaData> smallest =
+        database.getLiveFilesMetaData().stream()
+            .min(Comparator.comparingLong(LiveFileMetaData::size));
+    if (smallest.isPresent()) {
+      var _ = tombstones.compactFile(smallest.get(), smallest.get().level());
     }
   }
 

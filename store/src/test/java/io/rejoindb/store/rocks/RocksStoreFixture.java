@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.storage.state.AppliedState;
+import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.cache.RowCache;
@@ -13,8 +14,10 @@ import io.rejoindb.store.entry.EntryPayload;
 import io.rejoindb.store.entry.RowChange;
 import io.rejoindb.store.state.AppliedStateRow;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +65,17 @@ public abstract class RocksStoreFixture {
 
   final LogEntry applyChanges(List<RowChange> changes) throws IOException {
     return applyPayload(EntryPayload.encodeChanges(GroupFormat.LATEST, changes));
+  }
+
+  final void applyKeyCount(long keyCount) throws IOException {
+    byte[] row = ByteBuffer.allocate(Long.BYTES).putLong(keyCount).array();
+    applyChanges(List.of(RowChange.put(MetadataRow.KEYSPACE.createKey(), row)));
+  }
+
+  /** Deletes the rows whose id is below {@code rowCount}. */
+  final void deleteRows(int rowCount) throws IOException {
+    applyChanges(
+        IntStream.range(0, rowCount).mapToObj(id -> RowChange.delete(createKey(id))).toList());
   }
 
   protected final LogEntry applyPayload(byte[] payload) throws IOException {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
@@ -14,8 +13,8 @@ import io.rejoindb.store.entry.RowChange;
 import io.rejoindb.store.files.TombstoneCompactor;
 import io.rejoindb.store.overlay.RowOverlay;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -83,6 +82,35 @@ class TombstoneTest extends RocksStoreFixture {
     assertThat(store.getFlushedIndex()).isEqualTo(flushedIndex);
   }
 
+  /** The deletions are either in the files at the start, or applied before the first poll. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void massDeletionAroundARestartFreesItsSpace(boolean precedesRestart) throws Exception {
+    int rowCount = 1000;
+    Random random = new Random(1);
+    for (int id = 0; id < rowCount; id++) {
+      byte[] value = new byte[2 << 10];
+      random.nextBytes(value);
+      applyChanges(List.of(RowChange.put(createKey(id), value)));
+    }
+    applyKeyCount(rowCount);
+    database.compactRange();
+    for (boolean isDeletion : new boolean[] {precedesRestart, !precedesRestart}) {
+      if (isDeletion) {
+        deleteRows(rowCount - 10);
+        applyKeyCount(10);
+      } else {
+        closeStore();
+        openStore();
+        store.startCompactor();
+      }
+    }
+
+    while (store.getFileBytes() > 100 << 10) {
+      Thread.sleep(50);
+    }
+  }
+
   @Test
   void exhaustedBudgetPostponesTheNextCompaction() throws Exception {
     AtomicLong nanos = new AtomicLong();
@@ -104,11 +132,6 @@ class TombstoneTest extends RocksStoreFixture {
         IntStream.range(0, rowCount).mapToObj(RocksStoreFixture::createKey).toList();
     applyChanges(keys.stream().map(key -> RowChange.put(key, new byte[1])).toList());
     applyChanges(keys.stream().map(RowChange::delete).toList());
-  }
-
-  private void applyKeyCount(long keyCount) throws IOException {
-    byte[] row = ByteBuffer.allocate(Long.BYTES).putLong(keyCount).array();
-    applyChanges(List.of(RowChange.put(MetadataRow.KEYSPACE.createKey(), row)));
   }
 
   private boolean hasLongTombstoneRun() {

@@ -26,6 +26,7 @@ import org.rocksdb.MutableColumnFamilyOptions;
 @Timeout(120)
 class WriteStallTest {
   private static final int VOLUME_BYTES = 64 << 20;
+  private static final int ROW_COUNT = 4000;
 
   private final RocksStoreFixture fixture = new RocksStoreFixture() {};
 
@@ -39,14 +40,35 @@ class WriteStallTest {
     runOnTmpfs(directory, this::stopWritesAtLevel0);
   }
 
-  private void stopWritesAtLevel0() throws Exception {
+  @Test
+  void deletionFreesSpaceAfterACompactionHasFoundTheDiskFull(@TempDir Path directory)
+      throws Throwable {
+    runOnTmpfs(directory, this::deleteRowsAfterFailedCompaction);
+  }
+
+  private void deleteRowsAfterFailedCompaction() throws Exception {
+    writeOverlappingFiles(20);
+    fixture.applyKeyCount(ROW_COUNT);
+    fixture.store.getCompactor().compactIfDue();
+    assertThatThrownBy(fixture.database::compactRange).hasMessageContaining("No space left");
+
+    fixture.deleteRows(ROW_COUNT);
+    fixture.applyKeyCount(0);
+
+    while (fixture.store.getFileBytes() > 1 << 20) {
+      fixture.store.getCompactor().compactIfDue();
+      Thread.sleep(100);
+    }
+  }
+
+  /** Fills two thirds of the volume, and leaves automatic compactions disabled. */
+  private void writeOverlappingFiles(int fileCount) throws Exception {
     fixture.database.setOptions(
         MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
     Random random = new Random(1);
-    int fileCount = 20;
     for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
       List<RowChange> changes = new ArrayList<>();
-      for (int id = fileIndex; id < 4000; id += fileCount) {
+      for (int id = fileIndex; id < ROW_COUNT; id += fileCount) {
         byte[] value = new byte[10 << 10];
         random.nextBytes(value);
         changes.add(RowChange.put(RocksStoreFixture.createKey(id), value));
@@ -54,6 +76,11 @@ class WriteStallTest {
       fixture.applyChanges(changes);
       fixture.flushMemtable();
     }
+  }
+
+  private void stopWritesAtLevel0() throws Exception {
+    int fileCount = 20;
+    writeOverlappingFiles(fileCount);
     fixture.database.setOptions(
         MutableColumnFamilyOptions.builder()
             .setDisableAutoCompactions(false)
