@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 /** Validates files of JSON lines, then writes their records to a live cluster. */
 public final class RecordImport {
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int SAVES_PER_REPORT = 10;
 
   private static final String RESTART_REMEDY = "pass --restart to write every line again";
 
@@ -216,10 +217,18 @@ public final class RecordImport {
       while (part != null && parser.getLineNumber() <= doneLineCount) {
         part = parser.readPart();
       }
+      int saveCount = 0;
       for (long saveNanos = System.nanoTime(); part != null; part = parser.readPart()) {
         if (part.baseKey() == null && System.nanoTime() - saveNanos >= 0) {
           var _ = saveProgress(writer, progressFile, parser.getLineNumber() - 1);
           saveNanos = System.nanoTime() + SAVE_INTERVAL_NANOS;
+          if (++saveCount % SAVES_PER_REPORT == 0) {
+            options
+                .progress()
+                .accept(
+                    "Imported %d of %d lines of %s"
+                        .formatted(parser.getLineNumber() - 1, input.lineCount(), input.file()));
+          }
         }
         writer.addPart(part);
       }
