@@ -26,9 +26,16 @@ The three-minute rehearsal had passed. It never used enough process ids to show 
 
 ## Four groups on one machine
 
-Commit d01eb4a. [testing.md](../docs/testing.md#an-hour-of-churn) has the commands and results; both commands exited with 0. One
+Commit d01eb4a. [testing.md](../docs/testing.md#an-hour-of-churn) has the commands; both commands exited with 0. One
 scheduler started each round as soon as all groups were healthy, so JVM starts kept its 5 vCPUs saturated. No machine was lost,
-and there was no network delay.
+and there was no network delay. The load was 600 writes/s and 2,500 reads/s of `orders`, on a shared AMD EPYC VM.
+
+| One run | Result |
+| --- | --- |
+| Faults | 1,695, of all 18 kinds; no problem, and no operator's command |
+| Check | 11.5 million operations, and all 4,000 keys read back after the final restart; **no violation** |
+| Failed requests | 10,714 (0.09%), all refused as overload and not applied |
+| Write p50 and p99; longest stall | 48 ms and 6.9 s; 16.5 s. The 94 cold restarts took 3.5 to 16 s each. |
 
 | Observation | Cause |
 | --- | --- |
