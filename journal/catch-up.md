@@ -142,3 +142,16 @@ The builds ran alternately, for 5 s, without a failed request or a violation. Th
 | Writes/s during the copy | 366, 366, 365 | 1,000, 1,162, 953 |
 
 With 32 concurrent writes, those CPUs gave a p99 of about 90 ms without any copy, so that load was not compared.
+
+## Commits follow a learner again
+
+The previous decision left a restarted member a learner for as long as a bulk load lasted, even on a fast link. A load above the learner's rate must either be slowed or never lets it catch up, so only the time and the rate can be chosen.
+
+| Option | Verdict |
+| --- | --- |
+| Follow every learner after 30 s | Not enough. A load of 12 times its rate builds a lag in those 30 s that takes 22 minutes to remove (computed). |
+| Follow only learners that copy 64 MiB/s | Not enough. One at 16 MiB/s would never vote. |
+| **Both** | Chosen. A load that a learner at 64 MiB/s slows is a bulk load. A slower learner delays no write for 30 s, which covers an ordinary restart. Both numbers were chosen by argument. |
+
+The first build still needed about 50 s in `promotesLearnerUnderLoadAboveItsRate`, and now needs 6. A learner earned no credit for the entries that it fetched from a follower, since the leader counted only the bytes
+that it had sent itself. So no commit had waited during such a copy, even in a group without a spare voter. The leader now estimates those bytes from the entries that it read before the offer.

@@ -460,7 +460,7 @@ Rows marked † are from 4e782122 to 8fd609cb. These are weaker:
 | Test | What it could hide | What would restore it |
 | --- | --- | --- |
 | The controller's `MachineFaults.requireAmbiguousInventory` | After any early return of a fenced machine, or on Kubernetes with any ambiguous member, it excuses every failure to converge, whatever its cause, and skips the remaining episodes. That ended 229 of 4,812 seeds. Both intended cases have an expected failure and a known issue. | Require that a recovery waits for exactly such a member, declare it lost, and then require convergence. |
-| `FollowerLagTest`: promotion | A passing test became an expected failure, which allows 5 s instead of 30 s, and so might not notice a fix. The expected failure `promotesLearnerBelowMinimumRate` was **not fixed**: its rate passes only under a lighter load. The known issues state the regression. | Run the expected failure with both rates, for 30 s. |
+| `FollowerLagTest`: promotion | A passing test became an expected failure, which allows 5 s instead of 30 s, and so might not notice a fix. The expected failure `promotesLearnerBelowMinimumRate` was **not fixed**: its rate passes only under a lighter load. The known issues state the regression. | Run the expected failure with both rates, for 30 s. Done: the higher rate passes again, and the lower one is the expected failure that it was in 0.2.0. |
 | The audit's `restart_during_recovery` | The kills now follow `declare-lost`, and a restart forgets the declaration. The recovery may thus end before the first kill, or wait until after the last, so that none interrupts it. | Declare again after each restart, and require a kill during a recovery. |
 | Mutants `RECOVERY_IGNORES_ADDED_MEMBERS`, `RECOVERY_READS_ONLY_OWN_ADDRESS_FILE`, and † the others with `countOtherVolumesAsHeard` | Each must still give a wrong answer, but nothing shows that the named patch causes it. The added patches are mutants that give wrong answers in other scenarios. | Require that the scenario gives no wrong answer with only the added patches. |
 | `RestoresAreExact` | The allowance for a leader's own clock error follows the stated limit. The check of epochs subtracts that, and also the largest error of any group at any time, so it misses an outdated copy within up to twice the error. | Subtract only the error of the move's source, once. |

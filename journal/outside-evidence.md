@@ -86,6 +86,12 @@ It would take a new role, a witness that votes but vouches for nothing, in the l
 
 The target of 1 s holds for the loss, and for the roll only where four replicas remain. With three, no protocol can commit while one restarts, so the stall is a process's start and a recovery. `rolling-restart` waits instead.
 
+A third of those 2.6 s was a bug. Each recovery extends the timeouts for 30 s, and the leader kept its term for that extension although a voter's connection had closed. The next recovery waited for it.
+It now steps down at once. In the simulator, from a process's start to the recovery's membership took 806 to 1,010 ms from the second restart on, and now takes 8 to 19 ms.
+
+The 3 s also applied to members that answered but had stalled volumes. A busy disk thus cost two members their votes, and the group stopped when two others were killed. Such members now get 30 s.
+The price is that a crash within 30 s of two disks that hang for good stops the group until `declare-lost`. A planned restart waits, since there is no spare voter.
+
 ## A second reading of the limits
 
 A model that wrote none of the code tried to refute the limits in the guarantees, by argument only. It could not refute the lost tail or the wrong clocks, nor the first two

@@ -56,9 +56,9 @@ That is a wrong answer for [programs that read one page](../fairness.md#mass-exp
 
 ## A slow learner
 
-**Open.** Beside a spare voter, commits [do not wait for a learner](../catch-up.md#commits-do-not-wait-for-a-learner). One that copies slower than its group writes stays a learner, and holds up a rolling restart, while that load lasts.
+**Open.** Commits [follow a learner](../catch-up.md#commits-follow-a-learner-again) only down to 8 MiB/s. One that copies slower than that, and slower than its group writes, stays a learner and holds up a rolling restart while that load lasts.
 
-**Attempt.** Commits once waited for learners above a [minimum rate](../follower-lag.md), and a prototype dropped that minimum. In the simulator, a group that wrote 1,200 entries/s then wrote none for 90 s, and the learner was still not promoted after 300 s.
+**Attempt.** A prototype dropped that [minimum rate](../follower-lag.md). In the simulator, a group that wrote 1,200 entries/s then wrote none for 90 s, and the learner was still not promoted after 300 s.
 Any design must hold the group below the learner's rate, there 6 entries/s, and so turns one slow member into an outage. It was removed.
 
-**Test.** `FollowerLagTest.promotesLearnerUnderLoadAboveItsRate`, expected to fail.
+**Test.** `FollowerLagTest.promotesLearnerBelowMinimumRate`, expected to fail.

@@ -34,6 +34,8 @@ public final class QuorumMonitor {
   /** Since when the followers that answered within the election timeout have been too few. */
   private long lossTime = Timers.NEVER;
 
+  private boolean hadLiveQuorum;
+
   public QuorumMonitor(Timers timers, SilenceTimeout silenceTimeout, ProgressTable followers) {
     this.timers = timers;
     this.stepDownTimer = timers.createTimer();
@@ -52,7 +54,12 @@ public final class QuorumMonitor {
         silenceTimeout.recordSilence(electionTimeout + now - lossTime);
       }
       lossTime = Timers.NEVER;
+      hadLiveQuorum = true;
       return State.LIVE;
+    }
+    // No timeout helps against closed connections, and a recovery waits for this leader to end.
+    if (hadLiveQuorum && !recoveryUncommitted && !hasConnectedQuorum()) {
+      return State.LOST;
     }
     lossTime = Math.min(lossTime, Math.max(now, earliestLossTime));
     long extension = silenceTimeout.getNanos() - electionTimeout;
@@ -69,12 +76,16 @@ public final class QuorumMonitor {
    * It waits for one more heartbeat only, in case it has itself stalled.
    */
   private long getGracePeriod() {
-    if (!Quorum.isReached(followers.getMembership(), followers::isConnected)) {
+    if (!hasConnectedQuorum()) {
       return 0;
     }
     return followers.getAll().stream().anyMatch(Progress::isAlive)
         ? silenceTimeout.getMaximum() - timing.electionTimeout()
         : timing.heartbeatInterval();
+  }
+
+  private boolean hasConnectedQuorum() {
+    return Quorum.isReached(followers.getMembership(), followers::isConnected);
   }
 
   private boolean hasLiveQuorum(boolean recoveryUncommitted) {

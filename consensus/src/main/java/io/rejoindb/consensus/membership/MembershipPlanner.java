@@ -6,6 +6,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
@@ -28,6 +29,9 @@ import java.util.function.Predicate;
 /** Decides the leader's next membership entry: promotions first, then admissions and removals. */
 public final class MembershipPlanner {
   private static final int REMOVAL_DELAY_HEARTBEAT_COUNT = 8;
+
+  /** Without a spare voter, a member that reports a stalled volume gets this many witness delays. */
+  private static final int STALLED_WITNESS_DELAY_COUNT = 10;
 
   /** The command repeats its request while it runs, each time after a check that it is safe. */
   private static final long REPLACEMENT_TIMEOUT = Duration.ofSeconds(5).toNanos();
@@ -179,7 +183,7 @@ public final class MembershipPlanner {
 
   private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
     long silentTime = timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
-    if (silentTime >= getAbsenceTimeout()) {
+    if (silentTime >= getAbsenceTimeout(seat)) {
       demoteSeat(
           change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
     } else if (declarations.getAll().stream()
@@ -193,12 +197,19 @@ public final class MembershipPlanner {
 
   /**
    * Without a spare voter, the next restart needs a recovery, which waits for every member that is
-   * not absent. They must become absent while this leader still has its quorum.
+   * not absent. They must become absent while this leader still has its quorum. A stalled volume
+   * usually resumes, and its member can then replace another voter only if it has kept its vote.
    */
-  private long getAbsenceTimeout() {
-    return Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0
-        ? timing.absenceTimeout()
-        : Math.min(timing.absenceTimeout(), timing.witnessDelay());
+  private long getAbsenceTimeout(Seat seat) {
+    if (Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0) {
+      return timing.absenceTimeout();
+    }
+    Progress holder = followers.findHolder(seat);
+    boolean reportsStall =
+        holder != null && holder.isAlive() && holder.getReport().has(Report.Flag.STALLED);
+    return Math.min(
+        timing.absenceTimeout(),
+        (reportsStall ? STALLED_WITNESS_DELAY_COUNT : 1) * timing.witnessDelay());
   }
 
   private static void demoteSeat(

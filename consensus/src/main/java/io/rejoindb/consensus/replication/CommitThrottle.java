@@ -13,8 +13,10 @@ import java.util.Deque;
 
 /**
  * Delays commits while a voter outside the quickest quorum lags by more than {@code
- * maxLagByteCount}. It does so for a learner only in a group that has lost its last spare voter.
- * The host bounds its uncommitted proposals, so that slows its clients.
+ * maxLagByteCount}. The host bounds its uncommitted proposals, so that slows its clients.
+ *
+ * <p>Commits also follow a learner, which could otherwise never catch up with a saturating load.
+ * While the group has a spare voter, they at first follow only a fast one.
  *
  * <p>The log is accounted in ranges of consecutive entries, and only the last entry of a range is
  * ever delayed. Ranges always commit at the minimum rate of {@link LagCredit}, so a lighter load
@@ -25,6 +27,12 @@ public final class CommitThrottle {
 
   /** The unused part of the minimum rate accumulates for this long, to cover uneven load. */
   private static final long MAX_BURST_DURATION = Duration.ofMillis(500).toNanos();
+
+  /** How many warm-up times a learner may lag before commits follow it down to the minimum rate. */
+  private static final int LEARNER_GRACE_WARM_UP_COUNT = 3;
+
+  /** Until then, they follow it only at this multiple of the minimum rate: 64 MiB/s by default. */
+  private static final int FAST_LEARNER_RATE_FACTOR = 8;
 
   private record EntryRange(LogIndex lastIndex, long byteCount) {}
 
@@ -78,7 +86,7 @@ public final class CommitThrottle {
   }
 
   private boolean needsDelay(Progress progress) {
-    return progress.getLagCredit().isExhausted()
+    return progress.getLagCredit().isExhausted(getMinRateFactor(progress))
         && exceedsMaxLag(progress)
         && progress.isResponsive()
         && !progress.isProbing()
@@ -86,10 +94,16 @@ public final class CommitThrottle {
   }
 
   private boolean exceedsMaxLag(Progress progress) {
-    boolean isBehind = minMatchIndex.isAfter(progress.getMatchIndex());
-    return followers.getRole(progress) == Role.VOTER
-        ? isBehind
-        : awaitsLearners && (isBehind || !progress.isCaughtUp());
+    return minMatchIndex.isAfter(progress.getMatchIndex())
+        || (followers.getRole(progress) != Role.VOTER && !progress.isCaughtUp());
+  }
+
+  /** Returns the multiple of the minimum rate that a follower needs for commits to follow it. */
+  private int getMinRateFactor(Progress progress) {
+    long graceEndTime = progress.getStartTime() + LEARNER_GRACE_WARM_UP_COUNT * timing.warmUpTime();
+    return awaitsLearners || followers.getRole(progress) == Role.VOTER || timers.isDue(graceEndTime)
+        ? 1
+        : FAST_LEARNER_RATE_FACTOR;
   }
 
   private void updateAwaitsLearners() {
@@ -116,7 +130,7 @@ public final class CommitThrottle {
     }
     for (Progress progress : followers.getAll()) {
       if (exceedsMaxLag(progress)) {
-        progress.getLagCredit().recordCommit(range.byteCount());
+        progress.getLagCredit().recordCommit(range.byteCount(), getMinRateFactor(progress));
       } else {
         progress.getLagCredit().recordLagWithinMax();
       }

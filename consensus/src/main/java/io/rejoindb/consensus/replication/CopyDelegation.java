@@ -21,6 +21,8 @@ final class CopyDelegation {
   private boolean hasTimedOut;
 
   private long ownReadByteCount;
+  private long ownReadEntryCount;
+  private long meanEntryByteCount;
   private Message.@Nullable LogOffer offer;
   private LogIndex lastMatchIndex = LogIndex.ZERO;
   private long lastProgressTime;
@@ -29,13 +31,21 @@ final class CopyDelegation {
     this.timers = timers;
   }
 
-  void recordOwnRead(long byteCount) {
+  void recordOwnRead(long byteCount, int entryCount) {
     ownReadByteCount += byteCount;
+    ownReadEntryCount += entryCount;
+    meanEntryByteCount = ownReadByteCount / ownReadEntryCount;
   }
 
-  /** Notes that the receiver has come near enough to get its entries from the leader's cache. */
-  void recordCachedRead() {
+  /** Estimates the size of entries that the leader has not read, from those that preceded them. */
+  long estimateCopiedBytes(long entryCount) {
+    return offer == null ? 0 : entryCount * meanEntryByteCount;
+  }
+
+  /** Starts the count anew, as when the receiver gets its entries from the leader's cache. */
+  void resetOwnReads() {
     ownReadByteCount = 0;
+    ownReadEntryCount = 0;
   }
 
   boolean isOfferDue() {
@@ -47,7 +57,7 @@ final class CopyDelegation {
    * Returns the offer of the first of {@code sources} that is ahead of {@code receiver}, or null.
    */
   Message.@Nullable LogOffer startCopy(Progress receiver, List<Progress> sources) {
-    ownReadByteCount = 0;
+    resetOwnReads();
     for (Progress source : sources) {
       LogIndex lastIndex = source.getMatchIndex().min(source.getCommitIndex());
       if (lastIndex.isAfter(receiver.getNextIndex())) {

@@ -22,7 +22,7 @@ final class LagCredit {
   private long balance;
   private long sampleByteCount;
   private long sampleStartTime = Timers.MIN_TIME;
-  private boolean lastSampleMetMinRate;
+  private long lastSampleDuration = Timers.NEVER;
 
   LagCredit(Timers timers, Timing timing) {
     this.timers = timers;
@@ -35,40 +35,40 @@ final class LagCredit {
     return (long) (Math.min(sampleCount, 1) * MAX_SAMPLE_DURATION);
   }
 
-  boolean isExhausted() {
-    return balance < 0 && meetsMinRate();
+  boolean isExhausted(int minRateFactor) {
+    return balance < 0 && meetsRate(minRateFactor);
   }
 
   void recordAcknowledgement(long byteCount) {
+    if (sampleStartTime == Timers.MIN_TIME) {
+      startSample(Timers.NEVER);
+    }
     balance =
         Math.min(balance + (long) (CREDIT_PER_ACKNOWLEDGED_BYTE * byteCount), maxLagByteCount);
     sampleByteCount += byteCount;
     if (sampleByteCount > maxLagByteCount / SAMPLES_PER_MAX_LAG) {
-      startSample(!isSampleOverdue());
+      startSample(timers.now() - sampleStartTime);
     }
   }
 
-  void recordCommit(long byteCount) {
-    balance = meetsMinRate() ? balance - byteCount : Math.max(0, balance - byteCount);
+  void recordCommit(long byteCount, int minRateFactor) {
+    balance = meetsRate(minRateFactor) ? balance - byteCount : Math.max(0, balance - byteCount);
   }
 
   /** A follower within the maximum lag is assumed to meet the minimum rate when it exceeds it. */
   void recordLagWithinMax() {
     balance = 0;
-    startSample(true);
+    startSample(0);
   }
 
-  private void startSample(boolean previousMetMinRate) {
-    lastSampleMetMinRate = previousMetMinRate;
+  private void startSample(long previousDuration) {
+    lastSampleDuration = previousDuration;
     sampleStartTime = timers.now();
     sampleByteCount = 0;
   }
 
-  private boolean meetsMinRate() {
-    return lastSampleMetMinRate && !isSampleOverdue();
-  }
-
-  private boolean isSampleOverdue() {
-    return timers.now() - sampleStartTime > MAX_SAMPLE_DURATION;
+  private boolean meetsRate(int minRateFactor) {
+    return Math.max(lastSampleDuration, timers.now() - sampleStartTime)
+        <= MAX_SAMPLE_DURATION / minRateFactor;
   }
 }

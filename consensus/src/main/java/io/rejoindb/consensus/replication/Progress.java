@@ -31,6 +31,7 @@ public final class Progress {
   private final Timers timers;
   private final Timing timing;
   private final Peer peer;
+  private final long startTime;
   private final Deque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
   private final LagCredit lagCredit;
   private final CopyDelegation delegation;
@@ -65,6 +66,7 @@ public final class Progress {
     this.timers = timers;
     this.timing = timers.getTiming();
     this.peer = peer;
+    this.startTime = timers.now();
     this.report = report;
     this.lagCredit = new LagCredit(timers, timing);
     this.delegation = new CopyDelegation(timers);
@@ -162,6 +164,11 @@ public final class Progress {
     report = latest;
   }
 
+  /** Returns when this leader began to follow the process. */
+  long getStartTime() {
+    return startTime;
+  }
+
   LagCredit getLagCredit() {
     return lagCredit;
   }
@@ -234,7 +241,11 @@ public final class Progress {
     confirmedReadRound = Math.max(confirmedReadRound, response.readRound());
     commitIndex = commitIndex.max(response.commitIndex());
     matchIndex = matchIndex.max(response.matchIndex().min(lastIndex));
-    nextIndex = nextIndex.max(matchIndex.next());
+    if (matchIndex.isAtLeast(nextIndex)) {
+      lagCredit.recordAcknowledgement(
+          delegation.estimateCopiedBytes(matchIndex.next().value() - nextIndex.value()));
+      nextIndex = matchIndex.next();
+    }
     while (!inFlightAppends.isEmpty()
         && matchIndex.isAtLeast(inFlightAppends.getFirst().lastIndex())) {
       long byteCount = inFlightAppends.removeFirst().byteCount();

@@ -219,7 +219,7 @@ public final class Replicator {
       List<LogEntry> entries =
           log.getCachedEntries(progress.getNextIndex(), log.getLastIndex(), maxAppendByteCount);
       if (!entries.isEmpty()) {
-        progress.getDelegation().recordCachedRead();
+        progress.getDelegation().resetOwnReads();
         sendAppend(progress, entries);
       } else if (progress.getDelegation().isOfferDue()
           && followers.getRole(progress) != Role.VOTER) {
@@ -279,7 +279,7 @@ public final class Replicator {
       byteCount += entries.get(endIndex - 1).estimateByteCount();
       if (byteCount >= maxAppendByteCount || endIndex == entries.size()) {
         sendAppend(progress, entries.subList(startIndex, endIndex));
-        progress.getDelegation().recordOwnRead(byteCount);
+        progress.getDelegation().recordOwnRead(byteCount, endIndex - startIndex);
         startIndex = endIndex;
         byteCount = 0;
       }

@@ -83,12 +83,28 @@ class FollowerLagTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Commits are not delayed for a learner beside a spare voter",
-      withExceptions = AssertionError.class)
   void promotesLearnerUnderLoadAboveItsRate() {
-    restartBehindBacklog(100 << 10);
-    runSaturatingLoad(5 * SECOND);
+    assertLearnerIsPromotedUnderLoad(100 << 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Commits are not delayed for a follower below the minimum rate",
+      withExceptions = AssertionError.class)
+  void promotesLearnerBelowMinimumRate() {
+    assertLearnerIsPromotedUnderLoad(MIN_BYTES_PER_SECOND * 3 / 4);
+  }
+
+  @Test
+  void promotesLearnerOnASlowLinkOnceItHasFallenBehindForLong() {
+    restartBehindBacklog(4 * MIN_BYTES_PER_SECOND);
+    // One client writes 5/4 of what the link carries, unless its writes are delayed.
+    long writeInterval = SECOND * PADDING_BYTE_COUNT / (5 * MIN_BYTES_PER_SECOND);
+    for (long end = loop.getTime() + 150 * SECOND; loop.getTime() < end && !areAllVoters(); ) {
+      ClientRequest write = submitWrite();
+      loop.runFor(writeInterval);
+      assertThat(loop.runUntil(() -> isAcknowledged(write), SECOND)).isTrue();
+    }
     assertThat(areAllVoters()).isTrue();
   }
 
@@ -193,6 +209,14 @@ class FollowerLagTest {
       loop.runFor(SECOND / 6);
     }
     assertThat(getMaxLagEntryCount()).isGreaterThan(MAX_LAG_ENTRY_COUNT);
+  }
+
+  private void assertLearnerIsPromotedUnderLoad(long bytesPerSecond) {
+    restartBehindBacklog(bytesPerSecond);
+    for (int second = 0; second < 30 && !areAllVoters(); second++) {
+      runSaturatingLoad(SECOND);
+    }
+    assertThat(areAllVoters()).isTrue();
   }
 
   private void restartBehindBacklog(long bytesPerSecond) {

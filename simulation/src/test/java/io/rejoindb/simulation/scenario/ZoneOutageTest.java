@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
@@ -77,6 +78,55 @@ class ZoneOutageTest {
     stopDuringOutage("DE", "W");
 
     assertWriteWithinASecond();
+  }
+
+  @ParameterizedTest(name = "{0} without {1}")
+  @CsvSource({"A, DE", "B, DE", "W, DE", "C, AB", "E, AB", "W, AB"})
+  void threeVotersServeSoonAfterARestartedProcessHasReturned(String name, String lostNames) {
+    script.createGroup("A");
+    script.partition(lostNames);
+    environment.loop().runFor(5 * SECOND);
+
+    // The first recovery extends the timeouts, as in a rolling restart.
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      script.listProcesses(name).getFirst().stop(SECOND / 10);
+      environment.loop().runFor(SECOND / 5);
+      script.restart(name);
+
+      long recoveryCount = countRecoveries();
+      environment.loop().runFor(SECOND / 20);
+      assertThat(countRecoveries()).isGreaterThan(recoveryCount);
+      script.requireWrite();
+      environment.loop().runFor(SECOND / 10);
+    }
+  }
+
+  @Test
+  void membersKeepTheirVotesThroughADiskStall() {
+    stallDisks("DE", 10 * SECOND);
+    script.listProcesses("DE").forEach(process -> process.setDiskHung(false));
+
+    script.cutPower("AB");
+
+    script.requireWrite();
+  }
+
+  @Test
+  void groupSurvivesARestartOnceTwoDisksHaveHungForLong() {
+    stallDisks("DE", 35 * SECOND);
+
+    restartAndWrite("B");
+  }
+
+  private void stallDisks(String names, long duration) {
+    script.createGroup("A");
+    script.listProcesses(names).forEach(process -> process.setDiskHung(true));
+    script.requireWrite();
+    environment.loop().runFor(duration);
+  }
+
+  private long countRecoveries() {
+    return environment.counters().getCount(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
   }
 
   private void stopDuringOutage(String lostNames, String name) {
