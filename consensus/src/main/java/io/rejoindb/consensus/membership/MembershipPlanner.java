@@ -30,7 +30,9 @@ import java.util.function.Predicate;
 public final class MembershipPlanner {
   private static final int REMOVAL_DELAY_HEARTBEAT_COUNT = 8;
 
-  /** Without a spare voter, a member that reports a stalled volume gets this many witness delays. */
+  /**
+   * Without a spare voter, a member that reports a stalled volume gets this many witness delays.
+   */
   private static final int STALLED_WITNESS_DELAY_COUNT = 10;
 
   /** The command repeats its request while it runs, each time after a check that it is safe. */
