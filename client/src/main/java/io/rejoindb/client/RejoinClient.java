@@ -39,6 +39,8 @@ public final class RejoinClient implements AutoCloseable {
   /** A feed has its own connections, on which its requests may block. */
   private final Set<Dispatcher> feedDispatchers = ConcurrentHashMap.newKeySet();
 
+  private final Indexes indexes;
+
   RejoinClient(ClientSettings settings, ClusterIdentity identity, int ioThreadCount) {
     this.settings = settings;
     this.identity = identity;
@@ -53,6 +55,12 @@ public final class RejoinClient implements AutoCloseable {
         List.of(
             new DispatcherSelector(dispatchers.subList(0, ioThreadCount)),
             new DispatcherSelector(dispatchers.subList(ioThreadCount, 2 * ioThreadCount)));
+    this.indexes =
+        new Indexes(
+            IntStream.range(ioThreadCount, 2 * ioThreadCount)
+                .mapToObj(index -> new IoContext(resources.createHost(index), settings, identity))
+                .toList(),
+            this::checkNotOnIoThread);
   }
 
   private Dispatcher createDispatcher(int index, LongAdder unansweredCount) {
@@ -67,6 +75,7 @@ public final class RejoinClient implements AutoCloseable {
   private void onThreadEnded(EventLoop eventLoop) {
     dispatchers.forEach(dispatcher -> dispatcher.onThreadEnded(eventLoop));
     feedDispatchers.forEach(dispatcher -> dispatcher.onThreadEnded(eventLoop));
+    indexes.close();
   }
 
   public static ClientBuilder builder() {
@@ -158,6 +167,10 @@ public final class RejoinClient implements AutoCloseable {
         .flatMap(page -> page.orElseThrow().records().stream());
   }
 
+  public Indexes getIndexes() {
+    return indexes;
+  }
+
   /** Opens a change feed. It throws a {@link NotAppliedException} unless every group answers. */
   public ChangeFeed openFeed(ChangeFeed.Start start) throws InterruptedException {
     checkNotOnIoThread("openFeed");
@@ -197,6 +210,7 @@ public final class RejoinClient implements AutoCloseable {
     checkNotOnIoThread("close");
     dispatchers.forEach(Dispatcher::close);
     feedDispatchers.forEach(Dispatcher::close);
+    indexes.close();
     resources.close();
   }
 

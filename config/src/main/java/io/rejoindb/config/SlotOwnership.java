@@ -130,6 +130,14 @@ public record SlotOwnership(
     return selectSlots(SlotAssignment::isOwned);
   }
 
+  /** Returns the slots for which {@link #servesSlot} is true. */
+  public SlotSet getServedSlots() {
+    return moves.stream()
+        .filter(move -> move.step() == SlotMove.Step.FROZEN)
+        .map(SlotMove::slots)
+        .reduce(getOwnedSlots(), SlotSet::subtract);
+  }
+
   /** Returns the owned slots, or none while the group has yet to confirm them. */
   public SlotSet getConfirmedSlots() {
     return needsConfirmation ? SlotSet.EMPTY : getOwnedSlots();

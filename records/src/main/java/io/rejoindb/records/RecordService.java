@@ -17,6 +17,7 @@ import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.execution.session.ServingPort;
 import io.rejoindb.records.execution.session.Workers;
+import io.rejoindb.records.index.IndexVerifier;
 import io.rejoindb.records.keyspace.KeyspaceUsage;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.SlotSizes;
@@ -309,6 +310,11 @@ public final class RecordService {
     @Override
     public void onApplied() {
       requests.onApplied();
+    }
+
+    @Override
+    public @Nullable String findInconsistency(RowReader rows) {
+      return IndexVerifier.findDifference(rows);
     }
 
     @Override

@@ -168,7 +168,8 @@ class ValkeyDifferentialTest extends ServingFixture {
             .toList();
     assertThat(CommandSpecs.getAll())
         .filteredOn(command -> command.isSupported() && !command.getGroup().equals("record"))
-        .filteredOn(command -> !Set.of("scripting", "pubsub").contains(command.getGroup()))
+        .filteredOn(
+            command -> !Set.of("scripting", "pubsub", "search").contains(command.getGroup()))
         .map(CommandSpec::getName)
         .filteredOn(name -> !covered.contains(name))
         .containsExactlyInAnyOrder("flushall", "flushdb", "randomkey", "memory", "dump", "restore");

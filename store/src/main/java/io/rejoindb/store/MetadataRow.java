@@ -12,10 +12,12 @@ import java.nio.ByteBuffer;
  */
 public enum MetadataRow {
   KEYSPACE("", 0),
+  INDEX_BUILD_POSITION("b", Long.BYTES),
   DISPUTES("d", 0),
   REPORTED_DISPUTES("e", 0),
   GROUP_ID_LIMIT("g", 0),
   VERSION_HISTORY("h", 0),
+  INDEX_CATALOG("i", 0),
   /** Only the length of its key distinguishes it from {@link #IMPORT_KEY_COUNT}. */
   TOKEN_WINDOW("k", 0),
   IMPORT_KEY_COUNT("k", 2 * Long.BYTES),

@@ -14,6 +14,8 @@ public enum RowFamily {
   FIELD('f'),
   /** The group's replicated settings. */
   GROUP_SETTINGS('g'),
+  /** The rows of secondary indexes, which follow from the records. */
+  INDEX('i'),
   /** The keyspace's counters and clock. */
   METADATA('m'),
   /** The nodes of the rank trees of large collections, which follow from their elements. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The libraries that have a program which answers each line {@code INCR key} with one line. */
-enum ClientLibrary {
+public enum ClientLibrary {
   REJOINDB,
   JEDIS,
   JEDIS_WITH_TOPOLOGY_REFRESH,
@@ -61,14 +61,14 @@ enum ClientLibrary {
         name());
   }
 
-  static Stream<String> createNodeCommand(String scriptName, String argument) {
+  public static Stream<String> createNodeCommand(String scriptName, String argument) {
     Path directory = Cli.ROOT.resolve("acceptance/src/test/node");
     ExternalPrograms.requireInstalled(
         "ioredis and node-redis", Files.exists(directory.resolve("node_modules")));
     return Stream.of("node", directory.resolve(scriptName).toString(), argument);
   }
 
-  static Stream<String> createPythonCommand(String scriptName) throws IOException {
+  public static Stream<String> createPythonCommand(String scriptName) throws IOException {
     String python = System.getenv().getOrDefault("REJOINDB_CLIENT_PYTHON", "python3");
     ExternalPrograms.requireInstalled(
         "redis-py", ExternalPrograms.runProgram("env", python, "-c", "import redis"));

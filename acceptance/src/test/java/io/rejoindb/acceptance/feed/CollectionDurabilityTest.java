@@ -10,15 +10,12 @@ import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.StoredRecord;
-import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.RecordMirror;
 import io.rejoindb.testbed.cluster.LocalCluster;
-import io.rejoindb.testbed.cluster.LocalOptions;
-import io.rejoindb.testbed.cluster.PortRange;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -115,20 +112,7 @@ class CollectionDurabilityTest {
     deleteKeys();
     Cli.assertSucceeds("restore-records", "--config", configFile, "--backup", backups);
     assertContents(client, expected);
-    assertContents(clusters.connect(restoreCluster(backups)), expected);
-  }
-
-  private LocalCluster restoreCluster(Path backups) throws Exception {
-    Path directory = clusters.createDirectory().resolve("restored");
-    int basePort = clusters.closeLater(PortRange.reserve(64)).getBasePort();
-    Cli.assertSucceeds(
-        "restore", "--backup", backups, "--directory", directory, "--base-port", basePort);
-    ClusterConfig config = ClusterConfig.load(directory.resolve(ClusterConfig.FILE_NAME));
-    LocalCluster restored =
-        clusters.closeLater(
-            LocalCluster.open(config, LocalOptions.create(Cli.getLauncher(), directory)));
-    restored.startAll();
-    return restored;
+    assertContents(clusters.connect(clusters.restore(backups)), expected);
   }
 
   private void addElements(String tag, int first, int end) {

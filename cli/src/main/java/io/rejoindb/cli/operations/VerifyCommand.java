@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     name = "verify",
     description = {
       "Compare the replicas' records at one log position, while they serve.",
-      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest, every member's files are intact, and every slot has one owner."
+      "Each replica reads all its data, and so checks every checksum. Exits with 1 unless all data members of every group have the same digest, every member's files are intact, every index matches the records, and every slot has one owner."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class VerifyCommand implements Callable<Integer> {
@@ -73,7 +73,7 @@ public final class VerifyCommand implements Callable<Integer> {
           group.verdict() == Verdict.DIFFERENT
               ? "Group %s: the replicas DIFFER at index %s. Keep a copy of the odd member's volume, and restart it on an empty one.%n"
                   .formatted(group.id(), group.index())
-              : "Group %s: not every member has a digest and intact files.%n"
+              : "Group %s: not every member has a digest, and intact files and indexes.%n"
                   .formatted(group.id()));
       for (MemberDigest member : group.members()) {
         text.append(formatMember(member));

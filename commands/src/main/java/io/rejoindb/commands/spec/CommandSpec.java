@@ -122,14 +122,14 @@ public final class CommandSpec {
     return role == AccessRole.READ_ONLY && readOnlyVariant != null ? readOnlyVariant : this;
   }
 
-  /** A write without a key, such as {@code FLUSHALL}, affects every record of the group. */
+  /** Only the administrator may delete every record of the group. */
   public AccessRole getRequiredRole() {
     if (!isWrite()) {
       return AccessRole.READ_ONLY;
     }
-    return hasKeys() && !hasFlag(CommandFlag.SPANS_GROUP)
-        ? AccessRole.APPLICATION
-        : AccessRole.ADMINISTRATOR;
+    return hasFlag(CommandFlag.DELETES_ALL_KEYS)
+        ? AccessRole.ADMINISTRATOR
+        : AccessRole.APPLICATION;
   }
 
   /**

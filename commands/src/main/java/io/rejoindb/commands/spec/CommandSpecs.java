@@ -52,6 +52,7 @@ public final class CommandSpecs {
             RecordSpecs.createSpecs(),
             ScriptSpecs.createSpecs(),
             ChannelSpecs.createSpecs(),
+            IndexSpecs.createSpecs(),
             RouterSpecs.createSpecs(),
             OutOfScopeSpecs.createSpecs())
         .flatMap(List::stream)

@@ -23,6 +23,8 @@ public enum Distribution {
   ANY_GROUP,
   /** It iterates over the keys of one group, with the cursor in its first argument. */
   GROUP_CURSOR,
+  /** It is a command on secondary indexes, which only a router executes. */
+  INDEXES,
   /** It goes to the group that its feed cursor names, or without one to the owner of its key. */
   FEED_CURSOR
 }

@@ -25,6 +25,13 @@ final class OutOfScopeSpecs {
         """);
     addGroup(specs, "migrations between servers", "migrate");
     addGroup(specs, "functions", "fcall fcall_ro");
+    addGroup(
+        specs,
+        "index commands other than FT.CREATE, FT.SEARCH, FT.INFO, FT._LIST and FT.DROPINDEX",
+        """
+        ft.aggregate ft.aliasadd ft.aliasdel ft.aliasupdate ft.alter ft.config ft.cursor ft.drop
+        ft.explain ft.hybrid ft.profile ft.spellcheck ft.sugadd ft.sugget ft.tagvals\
+        """);
     return specs;
   }
 

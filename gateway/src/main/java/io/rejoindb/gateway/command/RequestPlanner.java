@@ -1,5 +1,7 @@
 package io.rejoindb.gateway.command;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.rejoindb.commands.namespace.KeyedCommand;
 import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.spec.BlockingCall;
@@ -15,6 +17,7 @@ import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.RespVersion;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -62,6 +65,12 @@ public final class RequestPlanner {
       throw createCrossSlotError();
     }
     return new SplitRequest(spec, command.words());
+  }
+
+  /** Plans a command with {@link Distribution#INDEXES}, whose reply depends on {@code version}. */
+  public ClientRequest planIndexCommand(CommandSpec spec, byte[][] words, RespVersion version) {
+    String prefix = namespace == null ? "" : new String(namespace.addPrefix(new byte[0]), US_ASCII);
+    return new IndexRequest(spec, List.of(words).subList(1, words.length), prefix, version, random);
   }
 
   /** Returns {@code call} as the replicas get it. */

@@ -62,7 +62,17 @@ public abstract class ClientRequest {
 
   /** Declares that the request refers to none of the replies that it has received so far. */
   protected final void releaseReplies() {
-    getSequencer().releaseReplies(this);
+    holdOnly(0);
+  }
+
+  /** Declares that of the replies so far, the request refers to {@code byteCount} bytes. */
+  protected final void holdOnly(long byteCount) {
+    getSequencer().setHeldBytes(this, byteCount);
+  }
+
+  /** Runs {@code task}, which may send commands, for an {@link #EXCLUSIVE} request. */
+  protected final void scheduleTask(long delayNanos, Runnable task) {
+    getSequencer().scheduleTask(delayNanos, task);
   }
 
   /** See {@link Upstream#findGroupHint}. */

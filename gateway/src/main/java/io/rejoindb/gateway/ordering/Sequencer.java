@@ -230,9 +230,18 @@ public final class Sequencer {
     }
   }
 
-  void releaseReplies(ClientRequest request) {
-    heldReplyBytes -= request.heldReplyBytes;
-    request.heldReplyBytes = 0;
+  void setHeldBytes(ClientRequest request, long byteCount) {
+    heldReplyBytes += byteCount - request.heldReplyBytes;
+    request.heldReplyBytes = byteCount;
+  }
+
+  void scheduleTask(long delayNanos, Runnable task) {
+    loop.scheduleTask(
+        delayNanos,
+        () -> {
+          task.run();
+          runScheduledAdvance();
+        });
   }
 
   private boolean canDeliverReply() {
@@ -244,7 +253,7 @@ public final class Sequencer {
     boolean hasDelivered = false;
     while (canDeliverReply()) {
       ClientRequest request = undelivered.remove();
-      releaseReplies(request);
+      setHeldBytes(request, 0);
       requireNonNull(request.replyConsumer).accept(requireNonNull(request.reply));
       hasDelivered = true;
     }

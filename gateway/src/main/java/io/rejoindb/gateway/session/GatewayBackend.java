@@ -3,6 +3,7 @@ package io.rejoindb.gateway.session;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Distribution;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
@@ -119,8 +120,11 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
     }
     try {
       if (!transaction.isOpen()) {
-        Exchange exchange =
-            new PlannedExchange(planner.planCommand(spec, words), selectUpstream(), null);
+        ClientRequest request =
+            spec.getDistribution() == Distribution.INDEXES
+                ? planner.planIndexCommand(spec, words, session.getVersion())
+                : planner.planCommand(spec, words);
+        Exchange exchange = new PlannedExchange(request, selectUpstream(), null);
         return spec.hasFlag(CommandFlag.BLOCKING)
             ? connection.startBlocking(spec, words, exchange, this::createWaiter)
             : exchange;

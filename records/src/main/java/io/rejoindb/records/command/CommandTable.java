@@ -4,6 +4,7 @@ import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.records.channel.PublishCommands;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.index.IndexCommands;
 import io.rejoindb.records.script.EvalCommands;
 import io.rejoindb.records.type.registry.ValueTypes;
 
@@ -28,6 +29,7 @@ public final class CommandTable {
     DumpCommands.addHandlers(handlers);
     ExpiryCommands.addHandlers(handlers);
     PublishCommands.addHandlers(handlers);
+    IndexCommands.addHandlers(handlers);
     ScanCommands.addHandlers(handlers);
     RecordCommands.addHandlers(handlers);
     new TransactionCommands(handlers).addHandlers();

@@ -5,7 +5,6 @@ import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.GlobPattern;
-import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.handler.CommandHandlers;
@@ -82,10 +81,7 @@ final class ScanCommands {
 
   /** Returns the first slot after {@code servedSlot} that is not served, or the slot count. */
   private static int findEndOfServedSlots(SlotOwnership ownership, int servedSlot) {
-    SlotSet served = ownership.getOwnedSlots();
-    for (SlotMove move : ownership.moves()) {
-      served = move.step() == SlotMove.Step.FROZEN ? served.subtract(move.slots()) : served;
-    }
+    SlotSet served = ownership.getServedSlots();
     checkInvariant(served.contains(servedSlot), "a request runs only on a served slot", servedSlot);
     return served.toBits().nextClearBit(servedSlot);
   }

@@ -18,6 +18,7 @@ import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.execution.session.WaitQueues;
 import io.rejoindb.records.execution.session.Workers;
 import io.rejoindb.records.execution.write.WriterHandle;
+import io.rejoindb.records.index.build.IndexBuilder;
 import io.rejoindb.records.keyspace.OwnershipCache;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.Request;
@@ -104,7 +105,7 @@ public final class RequestService {
                 writerLoop,
                 workers,
                 onFailure),
-            writerListener);
+            writerListener.andThen(IndexBuilder::start));
     waitQueues.releaseAllWaiters();
     activeSession = started;
     started.executor.start();

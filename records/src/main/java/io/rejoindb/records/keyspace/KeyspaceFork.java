@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.records.row.LargeValue;
+import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.store.RowReader;
 import java.util.BitSet;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class KeyspaceFork {
   private final CreationLog.@Nullable Copy creationCounts;
   private final List<ChunkWriter.StagedValue> stagedValues;
   private final List<RecordListener> listeners;
+  private final IndexCatalog indexCatalog;
   private @Nullable ForkWriter writer;
   private long baseKeyCount;
   private long missedKeyCount;
@@ -61,6 +63,7 @@ public final class KeyspaceFork {
     time = parent.getTime();
     ownershipCache = parent.ownershipCache;
     listeners = parent.getRecords().listeners;
+    indexCatalog = parent.indexCatalog;
     tokenPolicy = parent.getTokens().getPolicy();
     retainedGenerations = parent.getTokens().getRetainedGenerations();
   }
@@ -128,6 +131,7 @@ public final class KeyspaceFork {
     opened.time = new ReadTime(() -> forkTime, _ -> isExact);
     opened.getTokens().withholdResults();
     opened.getRecords().listeners = listeners;
+    opened.indexCatalog = indexCatalog;
     opened.getChunks().adoptStagedValues(stagedValues);
     if (creationCounts != null) {
       opened.getCreationLog().adoptCopy(creationCounts);
@@ -163,7 +167,9 @@ public final class KeyspaceFork {
   boolean tryMergeInto(KeyspaceWriter parent) {
     ForkWriter result = requireNonNull(writer);
     KeyspaceMetadata metadata = parent.getMetadata();
+    boolean changesCatalog = result.indexCatalog.isLaterThan(indexCatalog);
     if (hasConflict
+        || (changesCatalog && result.getOwnership().revision() != parent.getOwnership().revision())
         || (result.getMetadata().lastVersion > maxVersion && result.overlay.getOpenBytes() > 0)
         || Math.max(clockMillis, result.getMetadata().clockMillis) > metadata.clockMillis
         || result.earliestLiveExpiryTime <= metadata.clockMillis
@@ -171,6 +177,9 @@ public final class KeyspaceFork {
       return false;
     }
     parent.overlay.addOpenChanges(result.overlay);
+    if (changesCatalog) {
+      parent.adoptIndexCatalog(result.indexCatalog);
+    }
     parent.expiryIndex.includeRowsOf(result.expiryIndex);
     parent.getChunks().mergeStagingState(result.getChunks());
     parent.getCreationLog().addCreations(result.getCreationLog());

@@ -11,6 +11,7 @@ import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.store.ConcatenatedCursor;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
@@ -219,6 +220,11 @@ public class KeyspaceReader {
     return storedOwnership;
   }
 
+  /** Returns the index definitions in the state that this reader sees. */
+  public IndexCatalog getIndexCatalog() {
+    return CatalogRows.readCatalog(rows);
+  }
+
   public final long getKeyCount() {
     return getMetadata().keyCount;
   }
@@ -357,7 +363,11 @@ public class KeyspaceReader {
   }
 
   public final boolean isExpired(StoredRecord record) {
-    long expiryTime = record.getExpiryTime();
+    return isExpired(record.getExpiryTime());
+  }
+
+  /** Returns whether a record with {@code expiryTime} has expired. */
+  public final boolean isExpired(long expiryTime) {
     if (expiryTime == StoredRecord.NO_EXPIRY) {
       return false;
     }

@@ -9,11 +9,14 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.search.IndexCatalog;
+import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.state.OwnershipRows;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,6 +43,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   private boolean startsHistory;
   private SlotOwnership ownership;
+  private final List<Runnable> indexObservers = new ArrayList<>();
+
+  /** A fork has that of its parent. */
+  IndexCatalog indexCatalog = IndexCatalog.EMPTY;
 
   /** Undoes what the current request has changed outside the overlay, latest first. */
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
@@ -56,6 +63,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   public KeyspaceWriter(RowOverlay overlay, History history, TokenPolicy tokenPolicy) {
     this(overlay, tokenPolicy, new OwnershipCache());
     startsHistory = VersionEpochs.enterHistory(history, overlay, metadata);
+    indexCatalog = CatalogRows.readCatalog(overlay);
     groupState.startSession();
     entries.startSession();
     tokens.startSession();
@@ -96,6 +104,40 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     ownership = updated;
     forks.recordChangeOfSlots(changedSlots.toBits());
     expiryIndex.includeSkippedRows();
+    if (!indexCatalog.definitions().isEmpty()) {
+      indexObservers.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns the index definitions in the open entry. */
+  @Override
+  public IndexCatalog getIndexCatalog() {
+    return indexCatalog;
+  }
+
+  /** Replaces the group's catalog if {@code catalog} is later. */
+  public void mergeIndexCatalog(IndexCatalog catalog) {
+    if (catalog.isLaterThan(indexCatalog)) {
+      CatalogRows.replaceCatalog(overlay, indexCatalog, catalog);
+      adoptIndexCatalog(catalog);
+    }
+  }
+
+  /** Takes {@code catalog}, whose rows the open entry has. Open forks are repeated. */
+  void adoptIndexCatalog(IndexCatalog catalog) {
+    IndexCatalog previous = indexCatalog;
+    indexCatalog = catalog;
+    undoActions.push(() -> indexCatalog = previous);
+    forks.recordChangeOfAllSlots();
+    indexObservers.forEach(Runnable::run);
+  }
+
+  /**
+   * Runs {@code observer} after each change of the catalog, and of the ownership of a group with
+   * indexes. It runs within the request, which may still be rolled back.
+   */
+  public void addIndexObserver(Runnable observer) {
+    indexObservers.add(observer);
   }
 
   /**
@@ -266,6 +308,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   public void deleteRow(RowKey key) {
     overlay.deleteRow(key);
     checkRoomFor(0);
+  }
+
+  public void deleteFamily(RowFamily family) {
+    overlay.deleteFamily(family);
   }
 
   /** Returns how many more bytes the current request may write. */

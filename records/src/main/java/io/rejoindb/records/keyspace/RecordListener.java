@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.store.RowKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ public interface RecordListener {
       @Nullable StoredRecord oldRecord,
       @Nullable StoredRecord newRecord,
       KeyspaceReader oldState) {}
+
+  /** {@link #onChange} is called only for records that at least one listener observes. */
+  default boolean observesKey(KeyspaceWriter keyspace, RowKey recordKey) {
+    return true;
+  }
 
   /** {@code keyspace} has the change, and so the elements and chunks of the new record. */
   void onChange(KeyspaceWriter keyspace, RecordChange change);

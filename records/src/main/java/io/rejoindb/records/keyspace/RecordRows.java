@@ -197,7 +197,8 @@ public final class RecordRows {
       RowKey key,
       @Nullable StoredRecord oldRecord,
       byte @Nullable [] newRow) {
-    if (listeners.isEmpty() || (oldRecord == null && newRow == null)) {
+    if (!isObserved(key) || (oldRecord == null && newRow == null)) {
+      reportedSavepoint = overlay.createSavepoint();
       return;
     }
     // The rows of a value are written just before its record, and within the same command.
@@ -211,5 +212,14 @@ public final class RecordRows {
             new KeyspaceReader(oldRows, keyspace.time));
     listeners.forEach(listener -> listener.onChange(keyspace, change));
     reportedSavepoint = overlay.createSavepoint();
+  }
+
+  private boolean isObserved(RowKey key) {
+    for (int index = 0; index < listeners.size(); index++) {
+      if (listeners.get(index).observesKey(keyspace, key)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -2,8 +2,10 @@ package io.rejoindb.records.keyspace;
 
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
+import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.SlotTag;
+import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.store.ConcatenatedCursor;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
@@ -53,7 +55,7 @@ public final class SlotRows {
     return FAMILIES.stream().flatMap(family -> listRanges(family, slots).stream()).toList();
   }
 
-  static List<RowRange> listRanges(RowFamily family, SlotSet slots) {
+  public static List<RowRange> listRanges(RowFamily family, SlotSet slots) {
     IntFunction<RowKey> toFirstKey =
         slot ->
             family == RowFamily.CHUNK
@@ -184,6 +186,8 @@ public final class SlotRows {
       KeyspaceWriter keyspace, RowKey key, byte @Nullable [] oldRow, byte @Nullable [] row) {
     if (isRecord(key)) {
       keyspace.getRecords().transferRecord(key, oldRow, row);
+    } else if (row != null && key.equals(IndexKeys.CATALOG)) {
+      keyspace.mergeIndexCatalog(IndexCatalog.decode(row));
     } else if (row == null) {
       keyspace.overlay.deleteRow(key);
     } else {
@@ -192,7 +196,7 @@ public final class SlotRows {
     return isRecord(key) ? Boolean.compare(row != null, oldRow != null) : 0;
   }
 
-  private static boolean isRecord(RowKey key) {
+  public static boolean isRecord(RowKey key) {
     return key.bytes()[0] == RowFamily.RECORD.getPrefix();
   }
 }

@@ -10,7 +10,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
-import io.rejoindb.records.keyspace.SlotRows;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -229,7 +228,7 @@ final class MoveSession {
       if (move.step() == SlotMove.Step.DROPPING) {
         if (droppedMoveId == null) {
           droppedMoveId = move.id();
-          new Dropper(context, move).dropRows(SlotRows.START_KEY);
+          new Dropper(context, move).start();
         }
 
       } else if (move.isImport()) {

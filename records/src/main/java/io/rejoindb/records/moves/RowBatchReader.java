@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.records.keyspace.SlotRows;
 import io.rejoindb.records.keyspace.TokenTable;
+import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
@@ -69,6 +70,12 @@ final class RowBatchReader implements EntryVisitor {
     }
     RowKey nextKey = startKey;
     if (advancesScan) {
+      // The target's index catalog must be at least as late as the source's at the freeze.
+      byte[] catalog =
+          startKey.equals(SlotRows.START_KEY) ? snapshot.getValue(IndexKeys.CATALOG) : null;
+      if (catalog != null) {
+        visitRow(IndexKeys.CATALOG, catalog);
+      }
       List<RowRange> ranges = new ArrayList<>(SlotRows.listRanges(slots));
       ranges.add(RowFamily.TOKEN.getRange());
       long changedBytes = changedRows.values().stream().mapToLong(RowBatch.Row::getSizeBytes).sum();
@@ -95,6 +102,9 @@ final class RowBatchReader implements EntryVisitor {
   @Override
   public void visitRow(RowKey key, byte @Nullable [] value) {
     lastVersion = Math.max(lastVersion, SlotRows.decodeLastVersion(key, value));
+    if (key.equals(IndexKeys.CATALOG)) {
+      changedRows.put(key, new RowBatch.Row(key, value));
+    }
     if (key.compareTo(startKey) >= 0) {
       return;
     }

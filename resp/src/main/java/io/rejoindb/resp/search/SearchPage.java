@@ -47,7 +47,11 @@ public final class SearchPage {
         "the hits exceed %d bytes; lower LIMIT, or use RETURN or NOCONTENT", MAX_SIZE_BYTES);
   }
 
-  public boolean isFull() {
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  private boolean isFull() {
     return hits.size() == maxHitCount;
   }
 

@@ -44,6 +44,8 @@ final class Digests {
       case DigestStatus.Pending _ -> DigestReport.ofPending(index);
       case DigestStatus.Computed(String digest, long rowCount) ->
           confirmFromFiles(parts, DigestReport.ofVerified(index, digest, rowCount));
+      case DigestStatus.Inconsistent(String description) ->
+          DigestReport.ofUnavailable(index, description);
       case DigestStatus.Unavailable _ ->
           DigestReport.ofUnavailable(
               index, "it has no state at this index: it restarted, was rebuilt or is refused");

@@ -3,9 +3,6 @@ package io.rejoindb.simulation.gateway;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
-import io.rejoindb.gateway.ordering.CommandOrder;
-import io.rejoindb.gateway.ordering.Sequencer;
-import io.rejoindb.gateway.session.GatewaySettings;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -38,7 +35,7 @@ public final class BlockingLoad {
   private final Environment environment;
   private final EventLoop loop;
   private final SeededRandom random;
-  private final List<SimulatedGateway> gateways = new ArrayList<>();
+  private final List<SimulatedGateway> gateways;
   private final List<GatewayClient> clients = new ArrayList<>();
   private final List<NumberQueue> queues = new ArrayList<>();
   private final long meanInterval;
@@ -49,17 +46,7 @@ public final class BlockingLoad {
     this.environment = environment;
     loop = environment.loop();
     random = environment.random().fork();
-    Sequencer.Options sequencing =
-        new Sequencer.Options(
-            CommandOrder.SLOT, 1 << 20, 64 << 20, GatewayLoad.LONG_TIMEOUT.toNanos());
-    while (gateways.size() < 2) {
-      gateways.add(
-          new SimulatedGateway(
-              environment,
-              network,
-              new GatewaySettings(null, sequencing, 3),
-              GatewayLoad.LONG_TIMEOUT));
-    }
+    gateways = SimulatedGateway.createReliablePair(environment, network);
     meanInterval = random.drawLogUniform(5 * MILLISECOND, 200 * MILLISECOND);
   }
 

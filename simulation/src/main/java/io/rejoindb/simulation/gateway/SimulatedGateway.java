@@ -16,6 +16,8 @@ import io.rejoindb.connection.session.Authenticator;
 import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.gateway.ordering.CommandOrder;
+import io.rejoindb.gateway.ordering.Sequencer;
 import io.rejoindb.gateway.session.GatewayBackend;
 import io.rejoindb.gateway.session.GatewaySettings;
 import io.rejoindb.gateway.session.LoopEngines;
@@ -32,6 +34,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -83,6 +86,24 @@ final class SimulatedGateway implements LoopHost, EngineHost {
             _ -> {},
             connection ->
                 new GatewayBackend(connection, engines, settings, messageHub, () -> false));
+  }
+
+  /** Returns two gateways whose requests never time out. */
+  static List<SimulatedGateway> createReliablePair(
+      Environment environment, ReplicaNetwork network) {
+    List<SimulatedGateway> gateways = new ArrayList<>();
+    Sequencer.Options sequencing =
+        new Sequencer.Options(
+            CommandOrder.SLOT, 1 << 20, 64 << 20, GatewayLoad.LONG_TIMEOUT.toNanos());
+    while (gateways.size() < 2) {
+      gateways.add(
+          new SimulatedGateway(
+              environment,
+              network,
+              new GatewaySettings(null, sequencing, 3),
+              GatewayLoad.LONG_TIMEOUT));
+    }
+    return gateways;
   }
 
   SimulatedChannel acceptConnection(SimulatedChannel.RemoteEnd client, int socketBufferBytes) {

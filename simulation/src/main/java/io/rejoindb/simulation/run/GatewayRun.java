@@ -13,12 +13,14 @@ import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultMix;
 import io.rejoindb.simulation.gateway.BlockingLoad;
 import io.rejoindb.simulation.gateway.GatewayLoad;
+import io.rejoindb.simulation.gateway.IndexLoad;
 import io.rejoindb.simulation.gateway.MessageLoad;
 import io.rejoindb.simulation.gateway.ReplicaNetwork;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.serving.GroupLinks;
+import io.rejoindb.store.RowReader;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -79,6 +81,19 @@ final class GatewayRun {
     MessageLoad load = new MessageLoad(environment, network);
     runFaults(load::start, load::stop);
     load.checkDeliveries();
+    return Verdict.CONVERGED;
+  }
+
+  Verdict executeIndexes() {
+    startGroups();
+    IndexLoad load = new IndexLoad(environment, network);
+    load.createRecords();
+    runFaults(load::start, load::stop);
+    load.checkFinalState(() ->
+        groups.stream()
+            .flatMap(group -> group.cluster().listServingCores().stream())
+            .<RowReader>map(leader -> leader.getStorage().getRows().getLatestRows())
+            .toList());
     return Verdict.CONVERGED;
   }
 

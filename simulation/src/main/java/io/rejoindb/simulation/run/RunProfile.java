@@ -31,6 +31,8 @@ public enum RunProfile {
   GATEWAY,
   /** The same, with clients that block on lists, sorted sets and streams. */
   BLOCKING,
+  /** The same, with queries on secondary indexes, which are created and dropped meanwhile. */
+  INDEXES,
 
   /** A group on machines that die, with faulty controllers. No seed selects it by itself. */
   CONTROLLER;

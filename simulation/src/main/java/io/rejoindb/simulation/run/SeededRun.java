@@ -72,6 +72,10 @@ public final class SeededRun {
       return RunResult.capture(
           seed, environment, new GatewayRun(environment, scope)::executeBlocking);
     }
+    if (profile == RunProfile.INDEXES) {
+      return RunResult.capture(
+          seed, environment, new GatewayRun(environment, scope)::executeIndexes);
+    }
     if (profile == RunProfile.CHANNELS) {
       return RunResult.capture(
           seed, environment, new GatewayRun(environment, scope)::executeChannels);

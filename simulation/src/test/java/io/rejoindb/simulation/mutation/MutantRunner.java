@@ -40,6 +40,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: the same, with blocked clients. */
   static final String BLOCKING = "blocking";
 
+  /** In place of a scenario's name: the same, with secondary indexes. */
+  static final String INDEXES = "indexes";
+
   /** In place of a scenario's name: a {@link SlotMapRun}. */
   static final String SLOT_MAPS = "slot maps";
 
@@ -66,6 +69,7 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
           case CHANNELS ->
               SeededRun.run(seed, RunProfile.CHANNELS, output, Checkers.Scope.OUTCOMES);
           case GATEWAY -> SeededRun.run(seed, RunProfile.GATEWAY, output, Checkers.Scope.OUTCOMES);
+          case INDEXES -> SeededRun.run(seed, RunProfile.INDEXES, output, Checkers.Scope.OUTCOMES);
           case BLOCKING ->
               SeededRun.run(seed, RunProfile.BLOCKING, output, Checkers.Scope.OUTCOMES);
           default -> Scenario.valueOf(scenarioName).run(seed, output, Checkers.Scope.OUTCOMES);

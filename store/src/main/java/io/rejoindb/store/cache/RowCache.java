@@ -346,6 +346,7 @@ public final class RowCache {
   private static boolean isCacheable(RowKey key, byte @Nullable [] value) {
     return (value == null ? 0 : value.length) <= MAX_VALUE_BYTES
         && key.bytes().length <= MAX_VALUE_BYTES
-        && key.bytes()[0] != RowFamily.TOKEN.getPrefix();
+        && key.bytes()[0] != RowFamily.TOKEN.getPrefix()
+        && key.bytes()[0] != RowFamily.INDEX.getPrefix();
   }
 }

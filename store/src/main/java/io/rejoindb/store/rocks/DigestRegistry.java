@@ -1,7 +1,12 @@
 package io.rejoindb.store.rocks;
 
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.store.ForwardingCursor;
 import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowRange;
+import io.rejoindb.store.RowReader;
+import io.rejoindb.store.ScanOrder;
 import io.rejoindb.store.StoreException;
 import io.rejoindb.store.StoreLease;
 import io.rejoindb.store.state.AppliedStateRow;
@@ -12,7 +17,9 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.Snapshot;
 
 /**
@@ -110,7 +117,47 @@ final class DigestRegistry {
         digest.update(value);
       }
     }
-    return new DigestStatus.Computed(HexFormat.of().formatHex(digest.digest()), rowCount);
+    String inconsistency;
+    try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
+      inconsistency = listener.findInconsistency(new MarkerRows(snapshot, options));
+    }
+    if (store.isClosing()) {
+      return new DigestStatus.Unavailable();
+    }
+    return inconsistency != null
+        ? new DigestStatus.Inconsistent(inconsistency)
+        : new DigestStatus.Computed(HexFormat.of().formatHex(digest.digest()), rowCount);
+  }
+
+  /** The rows at a marker, without the row cache. Its scans end early once the store is closing. */
+  private final class MarkerRows implements RowReader {
+    private final Snapshot snapshot;
+    private final ReadOptions options;
+
+    MarkerRows(Snapshot snapshot, ReadOptions options) {
+      this.snapshot = snapshot;
+      this.options = options;
+    }
+
+    @Override
+    public byte @Nullable [] getValue(RowKey key) {
+      try {
+        return database.get(options, key.bytes());
+      } catch (RocksDBException failure) {
+        throw RocksFailures.translateUnchecked(failure);
+      }
+    }
+
+    @Override
+    public RowCursor openCursor(RowRange range, ScanOrder order) {
+      ReadOptions scanOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+      return new ForwardingCursor(new RocksCursor(database, scanOptions, range, order)) {
+        @Override
+        public boolean advance() {
+          return !store.isClosing() && super.advance();
+        }
+      };
+    }
   }
 
   private static MessageDigest createDigest() {

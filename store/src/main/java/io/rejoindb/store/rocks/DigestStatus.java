@@ -8,6 +8,9 @@ public sealed interface DigestStatus {
   /** The replica passed the marker too long ago, before a restart, or by installing a snapshot. */
   record Unavailable() implements DigestStatus {}
 
+  /** The rows contradict each other. */
+  record Inconsistent(String description) implements DigestStatus {}
+
   /** The SHA-256, in hexadecimal, of all rows. */
   record Computed(String digest, long rowCount) implements DigestStatus {}
 }

@@ -4,6 +4,7 @@ import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.state.GroupState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Observes the stores that a {@link RocksStoreFactory} opens. */
 public interface StoreListener {
@@ -22,6 +23,11 @@ public interface StoreListener {
 
   /** The applied index has advanced. Called on the apply thread. */
   void onApplied();
+
+  /** Describes derived rows that contradict their source in the state of a digest, if any do. */
+  default @Nullable String findInconsistency(RowReader rows) {
+    return null;
+  }
 
   /** The store is about to wait for its leases, and then to close. */
   void onClosing();

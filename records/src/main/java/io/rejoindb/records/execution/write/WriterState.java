@@ -2,6 +2,7 @@ package io.rejoindb.records.execution.write;
 
 import io.rejoindb.records.execution.session.MeteredRows;
 import io.rejoindb.records.execution.session.SessionContext;
+import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.overlay.RowOverlay;
@@ -19,6 +20,7 @@ record WriterState(
     rows.setStoredRows(snapshot);
     KeyspaceWriter keyspace =
         new KeyspaceWriter(overlay, context.session().history(), context.options().tokenPolicy());
+    keyspace.getRecords().addListener(new IndexUpdater());
     keyspace.getGroupState().raiseEarlierFormat(context.options().configuredSettings());
     keyspace.getEntries().enterTerm(context.session().term());
     // Sessions on both sides of a rollback would have to start at the same nanosecond of uptime.

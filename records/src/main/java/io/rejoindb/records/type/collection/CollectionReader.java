@@ -93,6 +93,17 @@ public class CollectionReader {
     return row == null || keys == null ? row : loadValue(findChunkedValue(name, row), row);
   }
 
+  /** Like {@link #getValue}, for a caller that does not keep the value. */
+  public final byte @Nullable [] readTemporaryValue(byte[] name) {
+    byte[] row = findRow(name);
+    ChunkedValue chunked = row == null ? null : findChunkedValue(name, row);
+    if (chunked == null) {
+      return row;
+    }
+    keyspace.reserveMemory(chunked.length());
+    return chunked.readRange(keyspace.getRows(), 0, chunked.length());
+  }
+
   /**
    * Like {@link #getValue}, for a type without chunks and a caller that does not keep the value.
    */

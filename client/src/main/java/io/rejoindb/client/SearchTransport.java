@@ -1,0 +1,17 @@
+package io.rejoindb.client;
+
+import io.rejoindb.resp.Reply;
+import java.util.function.Consumer;
+
+/** How a {@link SearchRouter} reaches the groups. All calls and callbacks are on one thread. */
+public interface SearchTransport {
+  /** Like {@link RoutingEngine#submitLarge}. The listener keeps no reference to the reply. */
+  void submit(byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener);
+
+  /** See {@link RoutingEngine#findGroupHint}. */
+  int findGroupHint(int slot);
+
+  void scheduleTask(long delayNanos, Runnable task);
+
+  long drawRandomLong();
+}

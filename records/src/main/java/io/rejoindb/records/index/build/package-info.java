@@ -1,0 +1,2 @@
+/** The background work that completes a group's indexes. */
+package io.rejoindb.records.index.build;

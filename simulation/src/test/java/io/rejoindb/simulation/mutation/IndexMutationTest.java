@@ -1,0 +1,57 @@
+package io.rejoindb.simulation.mutation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Shows that the indexes pass their seeds, and that each of their mechanisms is needed for that.
+ */
+class IndexMutationTest {
+  private static final int PASSING_SEED_COUNT = 20;
+  private static final int MAX_SEED_COUNT = 200;
+
+  @TempDir Path classDirectory;
+
+  @Test
+  void seedsBreakNoInvariant() {
+    assertThat(
+            LongStream.range(0, PASSING_SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.INDEXES, seed)))
+        .containsOnly("");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          the router trusts its slot map ~ SlotSurvey ~ addSlots(requestedSlots); ~ {} ~ Queries.*
+          a group answers for hidden slots ~ IndexSearch ~ && slots.get(HashSlots.computeSlot(key)) ~ && true ~ Queries.*
+          a query ignores expiry ~ IndexSearch ~ !keyspace.isExpired(indexed.expiryTime()) ~ true ~ GatewayHidesFaults
+          a source drops field rows before their record ~ Dropper ~ isDroppingRecords = !context ~ isDroppingRecords = false && !context ~ IndexRowsMatchRecords|Queries.*|GatewayHidesFaults
+          an incomplete index answers ~ IndexCommands ~ definition) != null) { ~ definition) != null && false) { ~ Queries.*
+          two changes of one version succeed ~ IndexCommands ~ !isNew || catalog ~ true || catalog ~ GatewayHidesFaults|BuildsFinish
+          """)
+  void randomLoadExposesMutant(
+      String description, String className, String original, String replacement, String invariants)
+      throws Exception {
+    var runner =
+        MutantLoader.loadRunner(
+            List.of(new Patch(className, original, replacement)), classDirectory);
+
+    assertThat(
+            SeedSearch.hasMatch(
+                MAX_SEED_COUNT,
+                seed -> runner.apply(MutantRunner.INDEXES, seed).matches(invariants)))
+        .as(description)
+        .isTrue();
+  }
+}
