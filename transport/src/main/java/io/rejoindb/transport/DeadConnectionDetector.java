@@ -1,4 +1,6 @@
 package io.rejoindb.transport;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -24,15 +26,25 @@ public final class DeadConnectionDetector {
   private static final int CHECKS_PER_TIMEOUT = 4;
   private static final int KEEPALIVE_PROBE_COUNT = 2;
 
+  /** With Linux's minimum retransmission timeout, these take 1.4 s. */
+  private static final int STALL_RETRANSMIT_COUNT = 3;
+
+  /** Is told at each check of a connection that keeps retransmitting one segment. */
+  interface StallListener {
+    void onStalled(EpollSocketChannel channel, long openNanos);
+  }
+
   private final EventLoop eventLoop;
   private final int checkIntervalSeconds;
   private final Duration timeout;
-  private final Set<EpollSocketChannel> channels = new HashSet<>();
+  private final StallListener stallListener;
+  private final Map<EpollSocketChannel, Long> openNanosByChannel = new HashMap<>();
 
   private boolean isCheckScheduled;
 
   /** A dead connection is closed after {@code timeout}, or up to a quarter later. */
-  public DeadConnectionDetector(EventLoop eventLoop, Duration timeout) {
+  DeadConnectionDetector(EventLoop eventLoop, Duration timeout, StallListener stallListener) {
+    this.stallListener = stallListener;
     this.eventLoop = eventLoop;
     this.timeout = timeout;
     checkIntervalSeconds = computeIntervalSeconds(timeout);
@@ -41,7 +53,7 @@ public final class DeadConnectionDetector {
   public void addChannel(Channel channel) {
     if (channel instanceof EpollSocketChannel socket) {
       enableKeepalive(socket, timeout);
-      channels.add(socket);
+      openNanosByChannel.put(socket, System.nanoTime());
       scheduleCheck();
     }
   }
@@ -84,7 +96,7 @@ public final class DeadConnectionDetector {
   }
 
   private void scheduleCheck() {
-    if (!isCheckScheduled && !channels.isEmpty()) {
+    if (!isCheckScheduled && !openNanosByChannel.isEmpty()) {
       isCheckScheduled = true;
       eventLoop.schedule(this::closeDeadChannels, checkIntervalSeconds, TimeUnit.SECONDS);
     }
@@ -92,8 +104,13 @@ public final class DeadConnectionDetector {
 
   private void closeDeadChannels() {
     isCheckScheduled = false;
-    channels.removeIf(channel -> !channel.isOpen());
-    List.copyOf(channels).forEach(channel -> closeIfDead(channel, timeout));
+    openNanosByChannel.keySet().removeIf(channel -> !channel.isOpen());
+    Map.copyOf(openNanosByChannel).forEach((channel, openNanos) -> {
+      if (channel.isActive() && channel.tcpInfo().retransmits() >= STALL_RETRANSMIT_COUNT) {
+        stallListener.onStalled(channel, openNanos);
+      }
+      closeIfDead(channel, timeout);
+    });
     scheduleCheck();
   }
 }

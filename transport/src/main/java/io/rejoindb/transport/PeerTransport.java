@@ -1,4 +1,6 @@
 package io.rejoindb.transport;
+import io.netty.channel.epoll.EpollSocketChannel;
+import java.util.HashSet;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -51,6 +53,9 @@ public final class PeerTransport implements PeerConnector {
   private final Set<Channel> authenticatedChannels = ConcurrentHashMap.newKeySet();
   private final AtomicIntegerArray connectionCounts =
       new AtomicIntegerArray(Purpose.values().length);
+  private final MtuFallback mtuFallback = new MtuFallback();
+  private final Set<Channel> listeners = new HashSet<>();
+  private volatile Consumer<String> mtuFallbackListener = _ -> {};
 
   public PeerTransport(
       EventLoop eventLoop,
@@ -72,7 +77,7 @@ public final class PeerTransport implements PeerConnector {
       Duration handshakeTimeout,
       HostResolver.NameService nameService) {
     this.resolver = new HostResolver(nameService, Duration.ZERO);
-    this.deadConnectionDetector = new DeadConnectionDetector(eventLoop, DEAD_CONNECTION_TIMEOUT);
+    this.deadConnectionDetector = new DeadConnectionDetector(eventLoop, DEAD_CONNECTION_TIMEOUT, this::onStalled);
     this.eventLoop = eventLoop;
     this.credentials = credentials;
     this.security = security;
@@ -124,10 +129,23 @@ public final class PeerTransport implements PeerConnector {
             .forEach(Channel::close));
   }
 
+  /** {@code listener} gets a description, on the event loop, when small segments come into use. */
+  public void setMtuFallbackListener(Consumer<String> listener) {
+    mtuFallbackListener = listener;
+  }
+
   /** Returns the listener for the peer port, not yet bound. */
   public ServerBootstrap createListener() {
     return Channels.createServerBootstrap()
         .group(eventLoop)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel listener) {
+                listeners.removeIf(earlier -> !earlier.isOpen());
+                listeners.add(listener);
+              }
+            })
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -226,6 +244,7 @@ public final class PeerTransport implements PeerConnector {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    mtuFallback.configureSocket(channel, System.nanoTime());
                     security.secureOutbound(channel);
                     startHandshake(channel, handshake);
                   }
@@ -257,6 +276,26 @@ public final class PeerTransport implements PeerConnector {
             result.completeExceptionally(failure);
           }
         });
+  }
+
+  void onStalled(EpollSocketChannel channel, long openNanos) {
+    long nowNanos = System.nanoTime();
+    InetAddress host = channel.remoteAddress().getAddress();
+    boolean wasActive = mtuFallback.isActive(nowNanos);
+    if (!mtuFallback.recordStall(host, openNanos, nowNanos)) {
+      return;
+    }
+    configureListeners();
+    eventLoop.schedule(this::configureListeners, MtuFallback.DURATION.toNanos(), TimeUnit.NANOSECONDS);
+    if (!wasActive) {
+      mtuFallbackListener.accept(
+          "two connections in a row to %s have stalled, as if large packets were dropped; new peer connections use segments of %d bytes for %d minutes"
+              .formatted(host.getHostAddress(), MtuFallback.SEGMENT_BYTES, MtuFallback.DURATION.toMinutes()));
+    }
+  }
+
+  private void configureListeners() {
+    listeners.forEach(listener -> mtuFallback.configureSocket(listener, System.nanoTime()));
   }
 
   private void acceptChannel(Channel channel) {

@@ -1,4 +1,6 @@
 package io.rejoindb.transport;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.netty.channel.epoll.EpollSocketChannel;
 
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -94,6 +96,26 @@ class PeerTransportTest {
         .isEqualTo(PeerTransport.getConnectionId(channel));
     assertThat(receivedFrames.take()).isEqualTo(largeFrame);
     assertThat(receivedFrames.take()).asString(UTF_8).isEqualTo("next");
+  }
+
+  @Test
+  void usesSmallSegmentsAfterTwoConsecutiveConnectionsHaveStalled() throws Exception {
+    TestProcess affected = startProcess(Options.createDefault("a"));
+    TestProcess other = startProcess(Options.createDefault("b"));
+    List<String> events = new CopyOnWriteArrayList<>();
+    affected.getTransport().setMtuFallbackListener(events::add);
+
+    for (int index = 0; index < 2; index++) {
+      var channel = (EpollSocketChannel) connect(affected, "b", other.getInfo().address());
+      assertThat(channel.tcpInfo().sndMss()).isGreaterThan(MtuFallback.SEGMENT_BYTES);
+      affected.getEventLoop().submit(() -> affected.getTransport().onStalled(channel, System.nanoTime())).get();
+    }
+
+    assertThat(events).singleElement().asString().contains("segments of 1024 bytes");
+    for (Channel channel :
+        List.of(connect(affected, "b", other.getInfo().address()), connect(other, "a", affected.getInfo().address()))) {
+      assertThat(((EpollSocketChannel) channel).tcpInfo().sndMss()).isLessThanOrEqualTo(MtuFallback.SEGMENT_BYTES);
+    }
   }
 
   @Test

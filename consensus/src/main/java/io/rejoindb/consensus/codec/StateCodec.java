@@ -153,7 +153,8 @@ public final class StateCodec {
         in.readList(ValueCodec::readName),
         in.readList(ValueCodec::readName),
         in.readBoolean(),
-        in.readBoolean(),
+        // The timer of an earlier release may predate a leader.
+        in.readBoolean() && in.hasFieldsOf(PeerProtocol.V4),
         in.readNullable(StateCodec::readWitnessPosition),
         in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readPrefix) : null,
         in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readDivergence) : null);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaitedMembers the members whose reports its own recovery lacks
  * @param addedMembers the data members that its address file lists
  * @param addressUnconfirmed whether it is not {@link Reachability#REACHABLE}
- * @param witnessWaitExpired whether it has waited the witness delay for a silent witness since it
- *     last had a leader
+ * @param witnessWaitExpired whether it has waited the witness delay for a silent witness since a
+ *     leader can last have served
  * @param witnessPosition the latest position after its own log that it has learned, directly or
  *     from a peer, since it last had a leader
  * @param committedPrefix what it knows to be committed, abbreviated; null before peer protocol 4

@@ -67,6 +67,10 @@ public final class Assessor {
     state.saveWitnessPosition();
   }
 
+  void onPrepareStarted() {
+    witnessWait.onPrepareStarted();
+  }
+
   /**
    * Returns why this process does not prepare now, or null. It may start a log copy or fence
    * zombies.

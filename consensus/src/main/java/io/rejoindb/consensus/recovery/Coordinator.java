@@ -216,6 +216,7 @@ public final class Coordinator {
       prepare =
           new PrepareRound(
               state, timers, peers, messenger, events, evidence, retries.getRoundTimeout());
+      assessor.onPrepareStarted();
     } else if (round.hasTimedOut()) {
       failRound();
     } else {

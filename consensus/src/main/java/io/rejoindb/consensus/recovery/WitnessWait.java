@@ -1,4 +1,7 @@
 package io.rejoindb.consensus.recovery;
+import static java.util.Objects.requireNonNull;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Term;
 
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -14,13 +17,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a witness the witness delay to report its position, since matching volumes may be older
  * copies. The wait for a single witness is bounded, because no one process may block intact
- * volumes. Every data member runs the timer and reports its expiry, so a restart of the coordinator
- * does not extend it.
+ * volumes. Every data member runs a timer and reports its expiry, so the wait ends while any one of
+ * them keeps running.
  */
 final class WitnessWait {
   private final ReplicaState state;
   private final Timers timers;
-  private @Nullable Timer timer;
+
+  private @Nullable Wait wait;
+
+  /**
+   * A wait starts again if a leader may have served unnoticed. Another member's recovery raises the
+   * {@code term}, and an election needs some of the {@code provenMembers}.
+   */
+  private record Wait(Timer timer, Term term, List<MemberName> provenMembers) {}
 
   WitnessWait(ReplicaState state, Timers timers) {
     this.state = state;
@@ -28,18 +38,43 @@ final class WitnessWait {
   }
 
   void reset() {
-    timer = null;
+    wait = null;
     state.setWitnessWaitExpired(false);
+  }
+
+  /** Only this process can lead in the term of its own Prepare, so a retry does not wait again. */
+  void onPrepareStarted() {
+    if (wait != null) {
+      wait = new Wait(wait.timer(), state.getTerm(), wait.provenMembers());
+    }
   }
 
   /** Starts the timer once only a witness's report is missing, and publishes its expiry. */
   void updateTimer(Evidence evidence) {
-    if (timer == null
+    if (wait != null && mayHaveMissedLeader(evidence, wait)) {
+      wait = null;
+    }
+    if (wait == null
         && !listMissingWitnesses(evidence).isEmpty()
         && RecoveryConditions.hasRequiredReports(evidence)) {
-      timer = startTimer();
+      wait = startWait(evidence);
     }
-    state.setWitnessWaitExpired(timer != null && !timer.isRunning());
+    state.setWitnessWaitExpired(wait != null && !wait.timer().isRunning());
+  }
+
+  private boolean mayHaveMissedLeader(Evidence evidence, Wait wait) {
+    return !state.getTerm().equals(wait.term())
+        || !listProvenMembers(evidence).containsAll(wait.provenMembers())
+        || evidence.getAll().stream().anyMatch(other -> other.report().leader() != null);
+  }
+
+  /** The report of a proven process outlives it, so a member with a newer process is omitted. */
+  private static List<MemberName> listProvenMembers(Evidence evidence) {
+    return evidence.listMembers(seat ->
+        evidence.isHeard(seat)
+            && evidence.getValid().stream()
+                .filter(other -> other.name().equals(seat.name()))
+                .allMatch(other -> other.report().has(Report.Flag.PROVEN)));
   }
 
   /** Returns the wait of a coordinator that has no other obstacle, or null. */
@@ -53,14 +88,14 @@ final class WitnessWait {
           missing,
           "one of " + missing + " must show that the volumes are not old copies");
     }
-    if (missing.isEmpty() || hasExpiredOnDataMajority(evidence)) {
+    if (missing.isEmpty() || hasExpiredOnAnyVoter(evidence)) {
       return null;
     }
-    if (timer == null) {
+    if (wait == null) {
       // Another witness stands in for a data member's report, so updateTimer has not started it.
-      timer = startTimer();
+      wait = startWait(evidence);
     }
-    return timer.isRunning()
+    return wait.timer().isRunning()
         ? new RecoveryObstacle(
             RecoveryObstacle.Kind.IN_PROGRESS,
             missing,
@@ -70,19 +105,15 @@ final class WitnessWait {
         : null;
   }
 
-  private Timer startTimer() {
-    return timers.startTimer(timers.getTiming().witnessDelay());
+  private Wait startWait(Evidence evidence) {
+    return new Wait(timers.startTimer(timers.getTiming().witnessDelay()), state.getTerm(), listProvenMembers(evidence));
   }
 
-  /** The timers of a minority may predate a leader that those members never heard. */
-  private static boolean hasExpiredOnDataMajority(Evidence evidence) {
-    Membership membership = evidence.getMembership();
-    int expiredCount =
-        membership.countSeats(seat -> {
-          PeerTable.PeerReport reporter = evidence.findReporter(seat);
-          return reporter != null && reporter.report().witnessWaitExpired();
-        });
-    return expiredCount >= Quorum.getDataMajority(membership);
+  /** A recovery needs no promise from an absent member, which would therefore not notice it. */
+  private static boolean hasExpiredOnAnyVoter(Evidence evidence) {
+    return evidence.getMembership().seats().stream()
+        .filter(seat -> seat.isVoter() && evidence.hasMatchingVolume(seat))
+        .anyMatch(seat -> requireNonNull(evidence.findReporter(seat)).report().witnessWaitExpired());
   }
 
   private static List<MemberName> listMissingWitnesses(Evidence evidence) {

@@ -26,6 +26,8 @@ public enum LifecycleEvent {
   SLOTS_CHANGED,
   /** A connection attempt failed for a cause that an operator may need to fix. */
   PEER_REJECTED,
+  /** Large packets to a peer seem to be dropped, so new connections use small segments. */
+  MTU_FALLBACK,
   CERTIFICATES_RELOADED,
   SECRETS_RELOADED,
   /** The address file or a TLS file has become invalid. Its last contents stay in use. */

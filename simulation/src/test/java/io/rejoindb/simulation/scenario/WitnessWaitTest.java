@@ -1,4 +1,9 @@
 package io.rejoindb.simulation.scenario;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.SimulatedVolume;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.consensus.message.Message;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +32,7 @@ class WitnessWaitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"A, 80", "A, 30", "AB, 80"})
+  @CsvSource({"A, 80", "A, 30", "AB, 80", "ABC, 80", "ABCD, 50"})
   void restartsOfTheMemberWithTheBestLogDoNotExtendTheWait(String names, int uptimePercent) {
     script.dropEntriesTo("BCDEW");
     script.submitWrites();
@@ -49,12 +54,53 @@ class WitnessWaitTest {
     script.requireWrite();
   }
 
+  /** The timers of D and E expire, and they promise, but they never hear the resulting leader. */
   @Test
-  @ExpectedToFail(
-      value = "The timers are in memory, and those of a minority do not end the wait",
-      withExceptions = AssertionError.class)
-  void restartsOfADataMajorityDoNotExtendTheWait() {
-    restartsOfTheMemberWithTheBestLogDoNotExtendTheWait("ABC", 80);
+  void expiryBeforeAPromiseDoesNotEndALaterWait() {
+    var copies = script.copyVolumes("ABC");
+    script.cutPower("ABCDEW");
+    script.setObserversReachable(false);
+    script.restart("ABCDE");
+    environment.loop().runFor(2 * WITNESS_DELAY);
+    script.restart("W");
+    script.dropMessages((_, recipient, _) ->
+        "DE".contains(recipient.name().value())
+            && script.countEvents(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED) > 0);
+    script.settle();
+    script.setObserversReachable(true);
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+
+    requireRefusalAfterUnseenWrite(copies);
+  }
+
+  /** The timers of D and E expire while A, B, C and the witness are proven and have no leader. */
+  @Test
+  void expiryBeforeAnUnseenElectionDoesNotEndALaterWait() {
+    var copies = script.copyVolumes("ABC");
+    script.setObserversReachable(false);
+    script.partition("W");
+    script.dropMessages((_, _, message) -> message instanceof Message.Append);
+    script.cutPower("DE");
+    script.restart("DE");
+    environment.loop().runFor(3 * WITNESS_DELAY);
+    script.heal();
+
+    requireRefusalAfterUnseenWrite(copies);
+  }
+
+  private void requireRefusalAfterUnseenWrite(Map<Member, SimulatedVolume> copies) {
+    script.partition("DE");
+    script.requireWrite();
+    script.cutPower("ABCW");
+    script.heal();
+    script.setObserversReachable(true);
+    group.checkers().faultBound().tolerateExcess();
+    script.startOn(copies);
+    environment.loop().runFor(WITNESS_DELAY / 2);
+
+    script.restart("W");
+
+    script.requireRefusal();
   }
 
   @Test
