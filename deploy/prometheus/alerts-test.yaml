@@ -40,6 +40,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="RejoindbGroupUnavailable"}', value: 1}
           - {labels: '{alertname="RejoindbArchiveNotCurrent"}', value: 1}
+  - name: a controller that has stopped, hangs or keeps failing is noticed
+    interval: 30s
+    input_series:
+      - {series: 'rejoindb_controller_round_age_seconds{job="stopped"}', values: 1 stale}
+      - {series: 'rejoindb_controller_round_age_seconds{job="hung"}', values: 0+30x60}
+      - {series: 'rejoindb_controller_round_age_seconds{job="failing"}', values: 1x60}
+      - {series: 'rejoindb_controller_failures_total{job="failing"}', values: 0+1x60}
+      - {series: 'rejoindb_controller_round_age_seconds{job="healthy"}', values: 1x60}
+      - {series: 'rejoindb_controller_failures_total{job="healthy"}', values: 0 1x59}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{job="stopped"}', value: 1}
+          - {labels: '{job="hung"}', value: 1}
+          - {labels: '{job="failing"}', value: 1}
   - name: faults of several processes raise one alert each
     interval: 30s
     input_series:

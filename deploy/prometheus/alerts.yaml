@@ -125,3 +125,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The archive of {{ $value }} groups is not current"
+      # The second term fires once every controller has stopped.
+      - alert: RejoindbControllerFailing
+        expr: |
+          count by (job) (rejoindb_controller_round_age_seconds > 120 or increase(rejoindb_controller_failures_total[5m]) > 0)
+          or count by (job) (last_over_time(rejoindb_controller_round_age_seconds[1d])) unless on (job) rejoindb_controller_round_age_seconds
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} controllers have stopped or keep failing"

@@ -6,7 +6,19 @@
 
 **Cause.** Reports are small and arrive, but entries do not. `Precedence` yields to the latest log after each failure.
 
-**Open.** `status` [names the coordinator](../process-faults.md), but the outage remains. The others cannot simply ignore its log: if their volumes were rolled back, it has the last copy of an acknowledged write.
+| Option | Verdict |
+| --- | --- |
+| The others go without its log | Unsafe. If their volumes were rolled back, it has the last copy of an acknowledged write. |
+| The witness vouches for it, as for an empty volume | Unsafe by default. The member is intact, so two rolled-back volumes and a rolled-back witness are within the fault bound. |
+| It stands back, and another member copies its log | The copy needs the same large packets. |
+| **Small segments** | Chosen. After two connections in a row to one host have stalled, the process sets `TCP_MAXSEG` on its listener and its new connections (`MtuFallback`). No rule of the protocol changes. |
+
+A partition stalls only the connections that are open, so it does not trigger the fallback. Two partitions within 15 s can; the connections of the next 10 minutes then keep small segments until they close.
+
+**Result.** Six processes in a network namespace, with packets of over 1,400 bytes dropped to and from the last leader, once each: no write in 30 s before, and writes 17 s after the kill with the fallback. The restarts took 5 s of that.
+The first runs recovered late or not at all. The loopback device passed unsegmented packets to the filter, which dropped them whatever the segment size; `gso_max_segs 1` corrected the test for both builds.
+
+**Open.** `status` [names the coordinator](../process-faults.md), but the outage remains if no entry arrives at any size.
 In the simulator, a coordinator whose heartbeats still arrive leads without a commit, for the 40 s that were observed. Its recovery does not repeat, so it has no `REPEATED_RECOVERY` fault.
 
-**Tests.** `RepeatedRecoveryTest` has an expected failure for each case.
+**Tests.** `MtuFallbackTest` and `PeerTransportTest`, which drop no packets. `RepeatedRecoveryTest` has an expected failure for each open case.

@@ -2,12 +2,18 @@
 
 **Found by** an independent test against a real API server, without running pods.
 
-| Open fault | Cause |
+| Fault | Result |
 | --- | --- |
-| The cluster's service selects witnesses, which serve no client | The same service gives every pod its DNS name. |
-| It selects the pods of other clusters in its namespace | Its selector has only `app.kubernetes.io/name`. |
-| A changed `--storage` is rejected at apply | The size is in `volumeClaimTemplates`, which is immutable. |
-| A container restarts after exit code 5, against the [advice](../../docs/processes.md) | A StatefulSet's pods have the restart policy `Always`, and the container has no rule of its own. |
-| No manifest covers `backup`, `archive` or scraping | None was written. |
+| The cluster's service selected witnesses, and the pods of other clusters in its namespace | Clients get a service of their own, `-seeds`, with neither. |
+| No manifest covered `backup`, `archive` or scraping | `kubernetes backup`, `kubernetes archive`, and annotations on the pods |
+| A changed `--storage` is rejected at apply | Open: `volumeClaimTemplates` is immutable. The manual replaces the StatefulSets without their pods. |
+| A container restarts after exit code 5, against the [advice](../../docs/processes.md) | Open |
 
-**Tests.** `KubernetesManifestsTest` has an expected failure for each. They check the text of the manifests, and use no API server.
+These were rejected without being built:
+
+- **A narrower selector for the service that gives the DNS names.** Pods get new labels only when they are restarted, so applying it would take the name from every running pod of release 0.2.0.
+- **Explicit claims beside a constant template.** Existing StatefulSets could not take the constant, and a claim that the controller's hook deletes would come back with the template's size.
+- **A restart rule for exit code 5.** Such rules are alpha in Kubernetes 1.34, and a StatefulSet creates a failed pod again anyway.
+- **A container that idles after exit code 5.** The superseded process may be the one whose pod the API server knows, and it would still idle after the other has gone.
+
+**Tests.** `DeploymentTest` applies every manifest to a real API server, where no pod runs. `KubernetesManifestsTest` has an expected failure for each open fault.

@@ -32,7 +32,7 @@ get_field() {
 }
 witness_options=(--witness-zone d)
 apply_manifests() {
-  "$launcher" kubernetes "$1" --config orders/cluster.toml --image rejoindb:test "${witness_options[@]}" |
+  "$launcher" kubernetes "$1" --config orders/cluster.toml --image rejoindb:test "${witness_options[@]}" "${@:2}" |
     run_kubectl apply --validate=strict --warnings-as-errors --filename -
 }
 until run_kubectl get --raw /readyz 2>/dev/null; do
@@ -46,6 +46,7 @@ sed -i 's/^# file = .*/file = ""/; s/^# template = .*/template = "{name}.db.shop
 apply_manifests cluster
 sed -i 's/^# enabled = false/enabled = true/' orders/cluster.toml
 for part in cluster init gateway restart; do apply_manifests $part; done
+for part in backup archive; do apply_manifests $part --claim offsite; done
 
 pod=.spec.template.spec
 assert_equal "$(run_kubectl get statefulsets --output name | wc -l)" 52
@@ -58,6 +59,11 @@ assert_equal "$(get_field service/db '.spec.ports[*].port')" "7100 7101 7102"
 assert_equal "$(get_field service/db-gateway '.spec.ports[0].port')" 6379
 assert_equal "$(get_field deployment/db-gateway "$pod.volumes[0].projected.sources[1].secret.items[*].key")" password-hashes
 assert_equal "$(get_field configmap/db '.data.cluster\.toml')" "$(<orders/cluster.toml)"
+assert_equal "$(get_field deployment/db-archive "$pod.volumes[1].projected.sources[*].secret.items[*].key")" \
+  "administrator.password ca.crt cluster.secret"
+assert_equal "$(get_field cronjob/db-backup "..claimName")" offsite
+assert_equal "$(get_field statefulset/orders-0 '..annotations.prometheus\.io/scheme')" https
+assert_equal "$(run_kubectl get statefulsets --selector app.kubernetes.io/part-of=db --output name | wc -l)" 52
 
 # The validation can fail.
 run_kubectl get statefulset/orders-0 --output yaml | sed 's/serviceName:/serviceNam:/' >misspelled.yaml

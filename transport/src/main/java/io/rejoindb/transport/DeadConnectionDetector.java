@@ -1,6 +1,4 @@
 package io.rejoindb.transport;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -9,9 +7,8 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -105,12 +102,13 @@ public final class DeadConnectionDetector {
   private void closeDeadChannels() {
     isCheckScheduled = false;
     openNanosByChannel.keySet().removeIf(channel -> !channel.isOpen());
-    Map.copyOf(openNanosByChannel).forEach((channel, openNanos) -> {
-      if (channel.isActive() && channel.tcpInfo().retransmits() >= STALL_RETRANSMIT_COUNT) {
-        stallListener.onStalled(channel, openNanos);
-      }
-      closeIfDead(channel, timeout);
-    });
+    Map.copyOf(openNanosByChannel)
+        .forEach((channel, openNanos) -> {
+          if (channel.isActive() && channel.tcpInfo().retransmits() >= STALL_RETRANSMIT_COUNT) {
+            stallListener.onStalled(channel, openNanos);
+          }
+          closeIfDead(channel, timeout);
+        });
     scheduleCheck();
   }
 }

@@ -1,6 +1,4 @@
 package io.rejoindb.transport;
-import io.netty.channel.epoll.EpollSocketChannel;
-import java.util.HashSet;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -9,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Errors;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.util.concurrent.Future;
@@ -21,6 +20,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,8 @@ public final class PeerTransport implements PeerConnector {
       Duration handshakeTimeout,
       HostResolver.NameService nameService) {
     this.resolver = new HostResolver(nameService, Duration.ZERO);
-    this.deadConnectionDetector = new DeadConnectionDetector(eventLoop, DEAD_CONNECTION_TIMEOUT, this::onStalled);
+    this.deadConnectionDetector =
+        new DeadConnectionDetector(eventLoop, DEAD_CONNECTION_TIMEOUT, this::onStalled);
     this.eventLoop = eventLoop;
     this.credentials = credentials;
     this.security = security;
@@ -286,11 +287,15 @@ public final class PeerTransport implements PeerConnector {
       return;
     }
     configureListeners();
-    eventLoop.schedule(this::configureListeners, MtuFallback.DURATION.toNanos(), TimeUnit.NANOSECONDS);
+    eventLoop.schedule(
+        this::configureListeners, MtuFallback.DURATION.toNanos(), TimeUnit.NANOSECONDS);
     if (!wasActive) {
       mtuFallbackListener.accept(
           "two connections in a row to %s have stalled, as if large packets were dropped; new peer connections use segments of %d bytes for %d minutes"
-              .formatted(host.getHostAddress(), MtuFallback.SEGMENT_BYTES, MtuFallback.DURATION.toMinutes()));
+              .formatted(
+                  host.getHostAddress(),
+                  MtuFallback.SEGMENT_BYTES,
+                  MtuFallback.DURATION.toMinutes()));
     }
   }
 

@@ -23,7 +23,8 @@ class MtuFallbackTest {
   void distantStallsAreUnrelated() {
     assertThat(fallback.recordStall(HOST, 0, 10)).isFalse();
 
-    assertThat(fallback.recordStall(HOST, 20, 11 + MtuFallback.MAX_STALL_INTERVAL.toNanos())).isFalse();
+    assertThat(fallback.recordStall(HOST, 20, 11 + MtuFallback.MAX_STALL_INTERVAL.toNanos()))
+        .isFalse();
   }
 
   @Test

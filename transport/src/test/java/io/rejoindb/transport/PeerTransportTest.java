@@ -1,6 +1,4 @@
 package io.rejoindb.transport;
-import java.util.concurrent.CopyOnWriteArrayList;
-import io.netty.channel.epoll.EpollSocketChannel;
 
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,6 +15,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.Ports;
@@ -41,6 +40,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -108,13 +108,19 @@ class PeerTransportTest {
     for (int index = 0; index < 2; index++) {
       var channel = (EpollSocketChannel) connect(affected, "b", other.getInfo().address());
       assertThat(channel.tcpInfo().sndMss()).isGreaterThan(MtuFallback.SEGMENT_BYTES);
-      affected.getEventLoop().submit(() -> affected.getTransport().onStalled(channel, System.nanoTime())).get();
+      affected
+          .getEventLoop()
+          .submit(() -> affected.getTransport().onStalled(channel, System.nanoTime()))
+          .get();
     }
 
     assertThat(events).singleElement().asString().contains("segments of 1024 bytes");
     for (Channel channel :
-        List.of(connect(affected, "b", other.getInfo().address()), connect(other, "a", affected.getInfo().address()))) {
-      assertThat(((EpollSocketChannel) channel).tcpInfo().sndMss()).isLessThanOrEqualTo(MtuFallback.SEGMENT_BYTES);
+        List.of(
+            connect(affected, "b", other.getInfo().address()),
+            connect(other, "a", affected.getInfo().address()))) {
+      assertThat(((EpollSocketChannel) channel).tcpInfo().sndMss())
+          .isLessThanOrEqualTo(MtuFallback.SEGMENT_BYTES);
     }
   }
 

@@ -19,6 +19,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.controller.core.MachineState;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.PortRange;
 import io.rejoindb.testbed.load.LoadOptions;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,7 +101,10 @@ class ControllerTest {
     site.startScheduler();
     AdminClient admin = site.getCluster().getAdmin();
     BackgroundLoad load = clusters.startLoad(site.getCluster());
-    Cli controller = site.startController("--replace-after=100ms", "--max-down=100");
+    int metricsPort = clusters.closeLater(PortRange.reserve(1)).getBasePort();
+    Cli controller =
+        site.startController(
+            "--replace-after=100ms", "--max-down=100", "--metrics=127.0.0.1:" + metricsPort);
     List<String> allHosts = MachineSite.MACHINES.stream().map(Placement.Machine::host).toList();
     List<String> lostHosts =
         Stream.concat(LAYOUT.getMembers(GROUP).stream().limit(2), Stream.of(WITNESS))
@@ -115,6 +119,12 @@ class ControllerTest {
     controller.waitForOutput("event=WAIT subject=group-0 It waits for orders-0-0, orders-0-1");
     assertThat(admin.getGroupStatus(GROUP).obstacle())
         .isEqualTo(RecoveryObstacle.Kind.WAITING_FOR_MEMBERS);
+
+    Conditions.waitForMetrics(
+        metricsPort,
+        "rejoindb_controller_round_age_seconds",
+        "rejoindb_controller_failures_total",
+        "rejoindb_controller_decisions{kind=\"declare_lost\"} 0.0");
 
     Instant confirmationTime = Instant.now();
     site.setState(lostHosts, MachineState.FENCED);

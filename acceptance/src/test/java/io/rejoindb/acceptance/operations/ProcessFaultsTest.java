@@ -17,9 +17,6 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,7 +87,7 @@ class ProcessFaultsTest {
     assertThat(clusters.connect(cluster).execute(Commands.increment("counter", 1))).isOne();
     assertThat(Cli.run("status", "--config", configFile, "--check").exitCode()).isOne();
     MemberName leader = cluster.waitForLeader(GROUP);
-    waitForMetrics(
+    Conditions.waitForMetrics(
         Ports.getHttpPort(cluster.getProcess(leader).getAddress()),
         "rejoindb_fault{kind=\"failed_reload\",member=\"" + leader + "\"} 1.0",
         "rejoindb_served_slots{group=\"0\",member=\"" + leader + "\"} 16384.0");
@@ -116,25 +113,11 @@ class ProcessFaultsTest {
     try (Cli _ =
         Cli.start(
             "archive", "--config", configFile, "--directory", backups, "--metrics", address)) {
-      waitForMetrics(
+      Conditions.waitForMetrics(
           address.port(),
           "rejoindb_archive_current{group=\"0\"} 1.0",
           "rejoindb_archive_lag_seconds");
     }
-  }
-
-  private static void waitForMetrics(int port, String... expectedLines) {
-    Conditions.waitUntil(
-        "the metrics " + List.of(expectedLines),
-        () -> {
-          try (InputStream input =
-              URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
-            String text = new String(input.readAllBytes(), StandardCharsets.UTF_8);
-            return List.of(expectedLines).stream().allMatch(text::contains);
-          } catch (IOException _) {
-            return false;
-          }
-        });
   }
 
   private Problem waitForProblem(Problem.Kind kind) {

@@ -1,16 +1,20 @@
 package io.rejoindb.cli.backup;
 
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.rejoindb.backup.archiver.ArchiveState;
 import io.rejoindb.backup.archiver.GroupArchiver;
 import io.rejoindb.backup.live.ClusterArchiver;
 import io.rejoindb.cli.options.ClusterOptions;
-import io.rejoindb.consensus.model.Address;
+import io.rejoindb.cli.options.MetricsOption;
+import io.rejoindb.http.MetricSet;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,26 +41,38 @@ public final class ArchiveCommand implements Callable<Integer> {
       description = "The directory of this cluster's backups.")
   Path directory;
 
-  @Option(
-      names = "--metrics",
-      paramLabel = "HOST:PORT",
-      description = "Serve Prometheus metrics at this address, in plain HTTP.")
-  @Nullable Address metricsAddress;
+  @Mixin MetricsOption metrics;
+
+  private final List<GroupArchiver> archivers = new CopyOnWriteArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (metricsAddress == null) {
-      archiveCluster(_ -> {});
-    } else {
-      try (ArchiveMetricsServer server = new ArchiveMetricsServer(metricsAddress)) {
-        archiveCluster(server::addArchiver);
-      }
+    try (Closeable _ = metrics.startServer(this::collectMetrics)) {
+      archiveCluster();
     }
     return 0;
   }
 
-  private void archiveCluster(Consumer<GroupArchiver> onGroupAdded)
-      throws IOException, InterruptedException {
+  private void collectMetrics(MetricSet samples) {
+    for (GroupArchiver archiver : archivers) {
+      ArchiveState state = archiver.getState();
+      if (state != ArchiveState.Plain.REMOVED) {
+        Labels labels = Labels.of("group", archiver.getGroup().toString());
+        samples.addFlag(
+            "archive_current",
+            "1 if the group's archive is up to date and continues an intact backup.",
+            labels,
+            state == ArchiveState.Plain.CURRENT);
+        samples.addGauge(
+            "archive_lag_seconds",
+            "Time since the synced archive last had every committed entry, or since the start.",
+            labels,
+            archiver.computeLag().toMillis() / 1e3);
+      }
+    }
+  }
+
+  private void archiveCluster() throws IOException, InterruptedException {
     ClusterArchiver.archiveCluster(
         cluster::openClient,
         directory,
@@ -64,6 +80,6 @@ public final class ArchiveCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + line)),
-        onGroupAdded);
+        archivers::add);
   }
 }

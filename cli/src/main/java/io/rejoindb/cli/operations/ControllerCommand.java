@@ -1,18 +1,25 @@
 package io.rejoindb.cli.operations;
 
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.HookCommand;
 import io.rejoindb.cli.options.ClusterOptions;
+import io.rejoindb.cli.options.MetricsOption;
 import io.rejoindb.cli.options.PositiveIntegerConverter;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.Quantities;
 import io.rejoindb.controller.core.ControllerSettings;
+import io.rejoindb.controller.core.Decision;
 import io.rejoindb.controller.host.Balancer;
 import io.rejoindb.controller.host.DecisionLog;
 import io.rejoindb.controller.host.LiveSite;
 import io.rejoindb.controller.host.SchedulerHook;
+import io.rejoindb.http.MetricSet;
+import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +41,7 @@ public final class ControllerCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
+  @Mixin MetricsOption metrics;
 
   @Option(
       names = "--hook",
@@ -99,7 +107,7 @@ public final class ControllerCommand implements Callable<Integer> {
   @Nullable Duration rebalanceDelay;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     checkDuration("--hook-timeout", hookTimeout);
     checkDuration("--interval", interval);
     checkDuration("--replace-after", replacementDelay);
@@ -117,14 +125,36 @@ public final class ControllerCommand implements Callable<Integer> {
     }
     var _ = hook.listInventory();
     DecisionLog log = new DecisionLog(spec.commandLine().getOut()::println);
-    if (rebalanceDelay != null) {
-      new Balancer(client, log, rebalanceDelay, maxRepairCount, isDryRun).start();
+    LiveSite site = new LiveSite(client, hook, log, isDryRun);
+    try (Closeable _ = metrics.startServer(samples -> collectMetrics(samples, site, log))) {
+      if (rebalanceDelay != null) {
+        new Balancer(client, log, rebalanceDelay, maxRepairCount, isDryRun).start();
+      }
+      site.runController(
+          new ControllerSettings(replacementDelay, maxRepairCount, maxDownPercent, keepsNames),
+          interval);
     }
-    new LiveSite(client, hook, log, isDryRun)
-        .runController(
-            new ControllerSettings(replacementDelay, maxRepairCount, maxDownPercent, keepsNames),
-            interval);
     return 0;
+  }
+
+  private static void collectMetrics(MetricSet samples, LiveSite site, DecisionLog log) {
+    samples.addGauge(
+        "controller_round_age_seconds",
+        "Time since a round last ended without a failure, or since the start.",
+        Labels.EMPTY,
+        site.getRoundAge().toMillis() / 1e3);
+    for (Decision.Kind kind : Decision.Kind.values()) {
+      samples.addGauge(
+          "controller_decisions",
+          "The decisions of that round.",
+          Labels.of("kind", kind.name().toLowerCase(Locale.ROOT)),
+          site.countDecisions(kind));
+    }
+    samples.addCounter(
+        "controller_failures",
+        "Failed rounds, calls of the hook, requests and rebalances.",
+        Labels.EMPTY,
+        log.getFailureCount());
   }
 
   private static void checkDuration(String optionName, Duration value) {

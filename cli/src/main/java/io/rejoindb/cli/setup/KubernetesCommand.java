@@ -2,6 +2,7 @@ package io.rejoindb.cli.setup;
 
 import io.rejoindb.cli.options.ConfigOption;
 import io.rejoindb.cli.options.PositiveIntegerConverter;
+import io.rejoindb.config.ConfigException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,7 +26,9 @@ public final class KubernetesCommand implements Callable<Integer> {
     INIT,
     GATEWAY,
     CONTROLLER,
-    RESTART
+    RESTART,
+    BACKUP,
+    ARCHIVE
   }
 
   @Spec CommandSpec spec;
@@ -34,7 +37,7 @@ public final class KubernetesCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "PART",
       description =
-          "cluster (replicas and witnesses), init (the one-time job), gateway (gateways and their service), controller (two controllers and their rights), or restart (a job for rolling-restart).")
+          "cluster (replicas and witnesses), init (the one-time job), gateway (gateways and their service), controller (two controllers and their rights), restart (a job for rolling-restart), backup (a scheduled job), or archive (the archiver).")
   Part part;
 
   @Option(
@@ -55,7 +58,8 @@ public final class KubernetesCommand implements Callable<Integer> {
       names = "--cpu",
       defaultValue = "500m",
       paramLabel = "QUANTITY",
-      description = "A replica's or gateway's CPU request (default: ${DEFAULT-VALUE}).")
+      description =
+          "The CPU request of a replica, gateway, backup or archiver (default: ${DEFAULT-VALUE}).")
   String cpu;
 
   @Option(
@@ -63,7 +67,7 @@ public final class KubernetesCommand implements Callable<Integer> {
       defaultValue = "2Gi",
       paramLabel = "QUANTITY",
       description =
-          "A replica's or gateway's memory request and limit (default: ${DEFAULT-VALUE}).")
+          "Their memory request, and a replica's or gateway's limit (default: ${DEFAULT-VALUE}).")
   String memory;
 
   @Option(
@@ -86,6 +90,18 @@ public final class KubernetesCommand implements Callable<Integer> {
       description = "The number of gateways (default: ${DEFAULT-VALUE}).")
   int gatewayCount = 3;
 
+  @Option(
+      names = "--claim",
+      paramLabel = "NAME",
+      description = "The existing persistent volume claim to which backup and archive write.")
+  @Nullable String backupClaim;
+
+  @Option(
+      names = "--schedule",
+      paramLabel = "CRON",
+      description = "When backup runs (default: ${DEFAULT-VALUE}).")
+  String backupSchedule = "@daily";
+
   @Override
   public Integer call() {
     KubernetesManifests manifests = new KubernetesManifests(configOption.loadConfig(), image);
@@ -100,8 +116,18 @@ public final class KubernetesCommand implements Callable<Integer> {
           case GATEWAY -> manifests.formatGateways(gatewayCount, cpu, memory);
           case CONTROLLER -> manifests.formatController();
           case RESTART -> manifests.formatRestartJob();
+          case BACKUP -> manifests.formatBackupJob(getBackupClaim(), backupSchedule, cpu, memory);
+          case ARCHIVE -> manifests.formatArchiver(getBackupClaim(), cpu, memory);
         };
     spec.commandLine().getOut().println(text.stripTrailing());
     return 0;
+  }
+
+  private String getBackupClaim() {
+    if (backupClaim == null) {
+      throw new ConfigException(
+          "backup and archive need --claim, a persistent volume claim on storage outside the site");
+    }
+    return backupClaim;
   }
 }

@@ -68,6 +68,8 @@ public final class KubernetesManifests {
     commonValues.put("HTTP_PORT", Ports.getHttpPort(address));
     commonValues.put("IMAGE", quoteText(image));
     commonValues.put("SCHEME", config.findTlsFiles().isPresent() ? "HTTPS" : "HTTP");
+    commonValues.put("URL_SCHEME", config.findTlsFiles().isPresent() ? "https" : "http");
+    commonValues.put("CLUSTER", config.getLayout().name());
     putVolumeSources();
   }
 
@@ -120,6 +122,26 @@ public final class KubernetesManifests {
         Map.of("POD_COUNT", podCount, "CPU", quoteText(cpu), "MEMORY", quoteText(memory)));
   }
 
+  String formatArchiver(String claim, String cpu, String memory) {
+    return fillTemplate(
+        "archive",
+        Map.of("CLAIM", quoteText(claim), "CPU", quoteText(cpu), "MEMORY", quoteText(memory)));
+  }
+
+  String formatBackupJob(String claim, String schedule, String cpu, String memory) {
+    return fillTemplate(
+        "backup",
+        Map.of(
+            "CLAIM",
+            quoteText(claim),
+            "SCHEDULE",
+            quoteText(schedule),
+            "CPU",
+            quoteText(cpu),
+            "MEMORY",
+            quoteText(memory)));
+  }
+
   String formatInitJob() {
     return fillTemplate("init", Map.of());
   }
@@ -132,7 +154,6 @@ public final class KubernetesManifests {
     return fillTemplate(
         "controller",
         Map.of(
-            "CLUSTER", config.getLayout().name(),
             "POD_NAMES", formatProcessNames(""),
             "CLAIM_NAMES", formatProcessNames("volume-")));
   }
@@ -188,6 +209,11 @@ public final class KubernetesManifests {
         formatSecretSource("server", Map.of("password-hashes", secrets.getPasswordHashesFile()));
     commonValues.put("GATEWAY_SOURCES", configSource + hashesSource + tlsSource);
     commonValues.put("ADMINISTRATOR_SOURCES", administratorSources);
+    commonValues.put(
+        "BACKUP_SOURCES",
+        administratorSources
+            + formatSecretSource(
+                "server", Map.of("cluster.secret", secrets.getClusterSecretFile())));
   }
 
   private String formatSecretSource(String nameSuffix, Map<String, Path> filesByKey) {

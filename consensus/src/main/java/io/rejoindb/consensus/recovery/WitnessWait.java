@@ -1,12 +1,10 @@
 package io.rejoindb.consensus.recovery;
+
 import static java.util.Objects.requireNonNull;
-import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.Term;
 
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.model.Quorum;
-import io.rejoindb.consensus.state.PeerTable;
+import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
@@ -106,14 +104,18 @@ final class WitnessWait {
   }
 
   private Wait startWait(Evidence evidence) {
-    return new Wait(timers.startTimer(timers.getTiming().witnessDelay()), state.getTerm(), listProvenMembers(evidence));
+    return new Wait(
+        timers.startTimer(timers.getTiming().witnessDelay()),
+        state.getTerm(),
+        listProvenMembers(evidence));
   }
 
   /** A recovery needs no promise from an absent member, which would therefore not notice it. */
   private static boolean hasExpiredOnAnyVoter(Evidence evidence) {
     return evidence.getMembership().seats().stream()
         .filter(seat -> seat.isVoter() && evidence.hasMatchingVolume(seat))
-        .anyMatch(seat -> requireNonNull(evidence.findReporter(seat)).report().witnessWaitExpired());
+        .anyMatch(
+            seat -> requireNonNull(evidence.findReporter(seat)).report().witnessWaitExpired());
   }
 
   private static List<MemberName> listMissingWitnesses(Evidence evidence) {

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Writes {@code TIME event=KIND subject=SUBJECT TEXT}, and a repeated line once a minute. */
@@ -13,6 +14,7 @@ public final class DecisionLog {
 
   private final Consumer<String> output;
   private final Map<String, Long> timesByLine = new HashMap<>();
+  private final AtomicLong failureCount = new AtomicLong();
 
   public DecisionLog(Consumer<String> output) {
     this.output = output;
@@ -28,11 +30,17 @@ public final class DecisionLog {
     }
   }
 
+  /** Returns the number of failures, also of those whose line was a repeat. */
+  public long getFailureCount() {
+    return failureCount.get();
+  }
+
   /** Runs {@code action}, and logs its failure, which the next round retries. */
   void runLoggingFailure(String subject, Runnable action) {
     try {
       action.run();
     } catch (RuntimeException e) {
+      failureCount.incrementAndGet();
       writeEvent("FAILED", subject, e.getMessage() == null ? e.toString() : e.getMessage());
     }
   }

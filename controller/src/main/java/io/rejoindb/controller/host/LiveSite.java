@@ -21,6 +21,9 @@ public final class LiveSite implements Site {
   private final DecisionLog log;
   private final boolean isDryRun;
   private final Set<Decision.Effect> runningEffects = ConcurrentHashMap.newKeySet();
+  private volatile Round lastRound = new Round(System.nanoTime(), List.of());
+
+  private record Round(long endTime, List<Decision> decisions) {}
 
   public LiveSite(AdminClient client, SchedulerHook hook, DecisionLog log, boolean isDryRun) {
     this.client = client;
@@ -42,6 +45,16 @@ public final class LiveSite implements Site {
     }
   }
 
+  /** Returns the time since a round last ended without a failure, or else since the start. */
+  public Duration getRoundAge() {
+    return Duration.ofNanos(getTime() - lastRound.endTime());
+  }
+
+  /** Returns the number of decisions of {@code kind} in that round. */
+  public long countDecisions(Decision.Kind kind) {
+    return lastRound.decisions().stream().filter(decision -> decision.kind() == kind).count();
+  }
+
   @Override
   public long getTime() {
     return System.nanoTime();
@@ -61,6 +74,7 @@ public final class LiveSite implements Site {
   /** Each effect has its own thread, so that a slow hook delays no declaration. */
   @Override
   public void executeDecisions(List<Decision> decisions) {
+    lastRound = new Round(getTime(), decisions);
     for (Decision decision : decisions) {
       log.writeEvent(decision.kind().name(), decision.subject(), decision.reason());
       for (Decision.Effect effect : decision.effects()) {

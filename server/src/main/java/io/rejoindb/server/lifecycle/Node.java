@@ -115,7 +115,8 @@ final class Node implements NodeHandle {
             random);
     eventLoop = startedLoop.join();
     transport = new PeerTransport(eventLoop, credentials, security, HANDSHAKE_TIMEOUT);
-    transport.setMtuFallbackListener(detail -> eventLog.logEvent(null, LifecycleEvent.MTU_FALLBACK, detail));
+    transport.setMtuFallbackListener(
+        detail -> eventLog.logEvent(null, LifecycleEvent.MTU_FALLBACK, detail));
     network =
         new ConsensusNetwork(
             eventLoop,

@@ -1,21 +1,20 @@
 package io.rejoindb.simulation.scenario;
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.simulation.host.SimulatedVolume;
-import io.rejoindb.simulation.host.Member;
-import io.rejoindb.consensus.message.Message;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.Member;
+import io.rejoindb.simulation.host.SimulatedVolume;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the bounded wait for a silent witness starts and ends. */
 class WitnessWaitTest {

@@ -45,6 +45,7 @@ spec:
       labels:
         app.kubernetes.io/name: rejoindb-controller
         app.kubernetes.io/instance: "@SERVICE@-controller"
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "9100"}
     spec:
       serviceAccountName: "@SERVICE@-controller"
       securityContext:
@@ -63,7 +64,9 @@ spec:
           workingDir: /var/run/secrets/kubernetes.io/serviceaccount
           env:
             - {name: API_URL, value: "https://kubernetes.default.svc"}
-          args: [controller, --config, /etc/rejoindb/cluster.toml, --keep-names, --hook, "/opt/rejoindb/deploy/hooks/kubernetes @NAMESPACE@ @CLUSTER@"]
+          args: [controller, --config, /etc/rejoindb/cluster.toml, --metrics, "0.0.0.0:9100", --keep-names, --hook, "/opt/rejoindb/deploy/hooks/kubernetes @NAMESPACE@ @CLUSTER@"]
+          ports:
+            - {name: metrics, containerPort: 9100}
           resources:
             requests: {cpu: 200m, memory: 1Gi}
           securityContext:

@@ -13,6 +13,7 @@ spec:
       labels:
         app.kubernetes.io/name: rejoindb-gateway
         app.kubernetes.io/instance: "@SERVICE@-gateway"
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "6381", prometheus.io/scheme: @URL_SCHEME@}
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 90

@@ -1,6 +1,6 @@
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {name: "@NAME@", namespace: "@NAMESPACE@"}
+metadata: {name: "@NAME@", namespace: "@NAMESPACE@", labels: {app.kubernetes.io/part-of: "@SERVICE@"}}
 spec:
   serviceName: "@SERVICE@"
   replicas: @POD_COUNT@
@@ -16,6 +16,9 @@ spec:
       labels:
         app.kubernetes.io/name: rejoindb
         app.kubernetes.io/instance: "@NAME@"
+        app.kubernetes.io/part-of: "@SERVICE@"
+        app.kubernetes.io/component: @COMMAND@
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "@HTTP_PORT@", prometheus.io/scheme: @URL_SCHEME@}
     spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 75
