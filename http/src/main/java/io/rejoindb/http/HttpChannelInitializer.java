@@ -2,6 +2,7 @@ package io.rejoindb.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -29,32 +30,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Sets up accepted connections of the HTTP port. Each serves one request. Requests run on worker
- * threads that exist only while needed, so JSON and class loading never delay the event loop.
+ * Sets up accepted connections of the HTTP port. Each serves one request. Requests run on pooled
+ * threads, so JSON and class loading never delay the event loop.
  */
 public final class HttpChannelInitializer extends ChannelInitializer<Channel> {
   private static final int MAX_CONNECTION_COUNT =
       DescriptorBudget.readCurrent().getHttpConnectionCount();
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final long CONNECTION_TIMEOUT_SECONDS = 15;
-  private static final long WORKER_IDLE_SECONDS = 10;
 
   private final Function<HttpCall, HttpResult> router;
-  private final Executor workers;
+  private final Executor workers = new PooledExecutor("http", MAX_CONNECTION_COUNT);
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
   /** {@code router} is called on worker threads. */
   public HttpChannelInitializer(Function<HttpCall, HttpResult> router) {
     this.router = router;
-    ThreadFactory threadFactory = Thread.ofPlatform().name("http").daemon().factory();
-    workers =
-        new ThreadPoolExecutor(
-            0,
-            MAX_CONNECTION_COUNT,
-            WORKER_IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            threadFactory);
   }
 
   @Override

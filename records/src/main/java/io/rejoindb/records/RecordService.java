@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
@@ -96,7 +97,7 @@ public final class RecordService {
             : GroupSettings.createStandalone(options.tokenPolicy().window());
     this.port = port;
     TaskLoop writerLoop =
-        new OffloadingLoop(coreLoop, WorkerThreads.createPool("write-executor", 1));
+        new OffloadingLoop(coreLoop, new PooledExecutor("write-executor", 1));
     requests =
         new RequestService(
             options.toServingOptions(options.clock(), this.configuredSettings),

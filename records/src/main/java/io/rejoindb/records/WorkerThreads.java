@@ -2,6 +2,7 @@ package io.rejoindb.records;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.records.execution.session.Workers;
 import java.util.EnumMap;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 
-/** The threads of the request path's workers. They start on demand and end when idle. */
+/** The threads of the request path's workers. They are pooled with the rest of the process. */
 final class WorkerThreads implements Workers {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 8);
@@ -17,27 +18,14 @@ final class WorkerThreads implements Workers {
   private final Map<Pool, Executor> executors =
       new EnumMap<>(
           Map.of(
-              Pool.SHORT_READS, createPool("read-worker", 2 * THREAD_COUNT),
-              Pool.LONG_READS, createPool("long-read", THREAD_COUNT / 2),
-              Pool.LONG_WRITES, createPool("long-write", THREAD_COUNT),
-              Pool.CHANGE_FEED, createPool("change-feed", 2),
-              Pool.REPLY_SLICES, createPool("reply-worker", THREAD_COUNT)));
+              Pool.SHORT_READS, new PooledExecutor("read-worker", 2 * THREAD_COUNT),
+              Pool.LONG_READS, new PooledExecutor("long-read", THREAD_COUNT / 2),
+              Pool.LONG_WRITES, new PooledExecutor("long-write", THREAD_COUNT),
+              Pool.CHANGE_FEED, new PooledExecutor("change-feed", 2),
+              Pool.REPLY_SLICES, new PooledExecutor("reply-worker", THREAD_COUNT)));
 
   @Override
   public void executeTask(Pool pool, Runnable task) {
     requireNonNull(executors.get(pool)).execute(task);
-  }
-
-  static Executor createPool(String threadName, int threadCount) {
-    return new ForkJoinPool(
-        threadCount,
-        pool -> {
-          ForkJoinWorkerThread thread =
-              ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-          thread.setName(threadName);
-          return thread;
-        },
-        null,
-        true);
   }
 }

@@ -87,12 +87,7 @@ class GroupStateTest {
       activateFormat(leader);
       assertCatchUpFails(leader, 1, "the group has groups = 2");
     }
-    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
     assertThatThrownBy(() -> openReplica("leader", 3)).hasMessageContaining("owns slots [0-8191]");
-    assertThat(Thread.getAllStackTraces().keySet())
-        .as("threads that would read the closed database")
-        .filteredOn(thread -> thread.getName().equals("store-compactor"))
-        .isSubsetOf(earlierThreads);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.rejoindb.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.ProcessStatus;
@@ -90,7 +91,7 @@ final class Probes {
             seat.name(),
             CompletableFuture.supplyAsync(
                     () -> reportsFullDisk(seat.name(), address),
-                    Thread.ofPlatform().name("http-probe").daemon()::start)
+                    PooledExecutor.createUnlimited("http-probe"))
                 .completeOnTimeout(false, FOLLOWER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
       }
     }

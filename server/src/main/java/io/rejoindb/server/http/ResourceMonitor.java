@@ -1,5 +1,6 @@
 package io.rejoindb.server.http;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.admin.protocol.ResourceUsage;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,7 @@ final class ResourceMonitor {
       measurement =
           CompletableFuture.runAsync(
               () -> latestUsage = Optional.of(usageReader.get()),
-              Thread.ofPlatform().name("resource-usage").daemon()::start);
+              PooledExecutor.createUnlimited("resource-usage"));
       measurementOrTimeout =
           measurement
               .copy()

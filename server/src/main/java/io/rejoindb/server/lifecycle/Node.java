@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.ForeignVolume;
@@ -206,9 +207,9 @@ final class Node implements NodeHandle {
         .thenCompose(connection -> connection);
   }
 
-  /** Returns an executor that starts a thread for each of its rare, blocking tasks. */
+  /** Returns an executor for rare, blocking tasks, none of which waits for another. */
   Executor getBlockingExecutor() {
-    return task -> Thread.ofPlatform().name("blocking-task").daemon().start(task);
+    return PooledExecutor.createUnlimited("blocking-task");
   }
 
   /** Closes every connection of the event loop, and ends its thread. */

@@ -2,6 +2,10 @@ package io.rejoindb.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
@@ -21,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Logs events and keeps the recent ones. Thread-safe. Lines are written on another thread, so that
- * a slow log file or a full pipe never blocks the caller. That thread is permanent: starting one
- * waits until it has been scheduled, and events come when a failover is in progress.
+ * a slow log file or a full pipe never blocks the caller.
  */
 public final class EventLog {
   static final int MAX_RECENT_EVENT_COUNT = 200;
@@ -31,15 +34,8 @@ public final class EventLog {
   private final MemberName self;
   private final Consumer<String> output;
   private final Deque<LoggedEvent> recentEvents = new ArrayDeque<>();
-  private final ThreadPoolExecutor writer =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_UNWRITTEN_LINE_COUNT),
-          Thread.ofPlatform().name("event-log").daemon().factory(),
-          new ThreadPoolExecutor.DiscardOldestPolicy());
+  private final Deque<Supplier<String>> unwrittenLines = new ArrayDeque<>();
+  private final PooledExecutor writer = new PooledExecutor("event-log", 1);
 
   public EventLog(MemberName self, Consumer<String> output) {
     this.self = self;
@@ -63,7 +59,7 @@ public final class EventLog {
       recentEvents.removeFirst();
     }
     recentEvents.addLast(event);
-    writer.execute(() -> output.accept(event.formatLine()));
+    queueLine(event::formatLine);
   }
 
   /** Returns a stream whose lines are written like events, so that no writer waits for them. */
@@ -75,7 +71,7 @@ public final class EventLog {
             String text = toString(UTF_8);
             if (text.endsWith("\n")) {
               reset();
-              writer.execute(() -> output.accept(text.stripTrailing()));
+              queueLine(text::stripTrailing);
             }
           }
         };
@@ -89,8 +85,25 @@ public final class EventLog {
 
   /** Waits until the logged lines are written, and drops later ones. */
   public void close(Duration timeout) throws InterruptedException {
-    writer.shutdown();
-    writer.awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    try {
+      writer.shutDown().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The output is blocked.
+    }
+  }
+
+  /** Replaces the oldest line if too many are unwritten. Each has one task. */
+  private synchronized void queueLine(Supplier<String> line) {
+    unwrittenLines.addLast(line);
+    if (unwrittenLines.size() > MAX_UNWRITTEN_LINE_COUNT) {
+      unwrittenLines.removeFirst();
+    } else {
+      writer.execute(() -> output.accept(takeLine().get()));
+    }
+  }
+
+  private synchronized Supplier<String> takeLine() {
+    return unwrittenLines.removeFirst();
   }
 
   private void addEvent(String kind, @Nullable GroupId group, MemberName member, String detail) {

@@ -2,6 +2,7 @@ package io.rejoindb.server.volume;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ final class ImageDownloader implements AutoCloseable {
   private final Volume volume;
   private final StorageSupervisor supervisor;
   private final ImageConnector connector;
-  private final ExecutorService executor = BackgroundThreads.createExecutor("image-fetcher", 1);
+  private final PooledExecutor executor = new PooledExecutor("image-fetcher", 1);
   private volatile @Nullable Fetch current;
   private volatile @Nullable TransferProgress progress;
 
@@ -233,7 +233,7 @@ final class ImageDownloader implements AutoCloseable {
 
     private StagedImage stageImage() throws IOException {
       long attemptNanos = System.nanoTime();
-      try (ExecutorService verifier = BackgroundThreads.createExecutor("image-verifier", 1);
+      try (PooledExecutor verifier = new PooledExecutor("image-verifier", 1);
           ImageSource image = openImage();
           ImageImport staging = volume.getInstaller().beginImport(image, verifier)) {
         supervisor.setImageShortage(null);

@@ -1,5 +1,6 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.DiskFullException;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -36,8 +36,8 @@ public final class ImageServer implements AutoCloseable {
   private final ImageProvider provider;
   private final StorageMetrics metrics;
   private final Consumer<Throwable> onVolumeFailure;
-  private final ExecutorService executor =
-      BackgroundThreads.createExecutor("image-server", MAX_TRANSFER_COUNT);
+  private final PooledExecutor executor =
+      new PooledExecutor("image-server", MAX_TRANSFER_COUNT);
   private final Set<FrameConnection> connections = new HashSet<>();
   private boolean closed;
 

@@ -1,5 +1,6 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The core's storage port on a {@link Volume}. The log writer and the applier have a thread each.
- * Catch-up reads, maintenance and image transfers run on threads that exist only while there is
- * such work, so none of them delays a sync.
+ * Catch-up reads, maintenance and image transfers run on pooled threads, so none of them delays a sync.
  */
 public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private static final long IDLE_MAINTENANCE_SECONDS = 3;
@@ -38,8 +37,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private final StorageListener listener;
   private final StorageSupervisor supervisor;
   private final StorageMetrics metrics = new StorageMetrics();
-  private final ExecutorService reader = BackgroundThreads.createExecutor("log-reader", 1);
-  private final ExecutorService maintainer = BackgroundThreads.createExecutor("log-maintenance", 1);
+  private final PooledExecutor reader = new PooledExecutor("log-reader", 1);
+  private final PooledExecutor maintainer = new PooledExecutor("log-maintenance", 1);
   private final AtomicBoolean maintenancePending = new AtomicBoolean();
   private final AtomicInteger pendingApplyCount = new AtomicInteger();
   private final MergingWorker writer;

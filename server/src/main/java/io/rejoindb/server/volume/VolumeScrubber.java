@@ -1,12 +1,12 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -34,7 +34,7 @@ final class VolumeScrubber {
 
   private final StorageSupervisor supervisor;
   private final Pass pass;
-  private final ExecutorService executor = BackgroundThreads.createExecutor("volume-scrubber", 1);
+  private final PooledExecutor executor = new PooledExecutor("volume-scrubber", 1);
   private volatile CompletableFuture<Boolean> timer = new CompletableFuture<>();
   private volatile BooleanSupplier isReplaceable = () -> false;
 

@@ -1,12 +1,12 @@
 package io.rejoindb.server.volume;
 
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 
 /**
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 public final class VolumeVerifier {
   private final Volume volume;
   private final StorageSupervisor supervisor;
-  private final ExecutorService executor = BackgroundThreads.createExecutor("volume-verifier", 1);
+  private final PooledExecutor executor = new PooledExecutor("volume-verifier", 1);
   private LogIndex latestMarkerIndex = LogIndex.ZERO;
   private CompletableFuture<Boolean> latestResult = CompletableFuture.completedFuture(false);
 

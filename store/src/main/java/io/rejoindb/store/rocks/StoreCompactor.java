@@ -1,5 +1,9 @@
 package io.rejoindb.store.rocks;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.StoreException;
 import io.rejoindb.store.StoreLease;
@@ -46,8 +50,7 @@ final class StoreCompactor {
   private final TombstoneCompactor tombstones;
   private final BlobCollectionTuner blobCollection;
   private final GarbageEstimator garbage;
-  private final Thread thread =
-      Thread.ofPlatform().name("store-compactor").daemon().unstarted(this::run);
+  private final Executor executor = new PooledExecutor("store-compactor", 1);
   private final DigestRegistry digests;
   private final StoreListener listener;
   private final CompactRangeOptions options =
@@ -91,7 +94,7 @@ final class StoreCompactor {
   /** Precedes the first write, which may be the start of a mass deletion. */
   void start() throws RocksDBException {
     peakKeyCount.accumulateAndGet(estimateKeyCountBeforeDeletions(), Math::max);
-    thread.start();
+    schedulePoll(0);
   }
 
   /** Scales the key count by the share of rows that the tombstones in the files have deleted. */
@@ -119,10 +122,9 @@ final class StoreCompactor {
     garbage.recordRangeDeletions(changes);
   }
 
-  /** Makes the thread release its lease soon. The store is closing. */
+  /** Makes a running poll release its lease soon. The store is closing. */
   void cancel() {
     options.setCanceled(true);
-    LockSupport.unpark(thread);
   }
 
   /** Frees native memory. The store has no lease any more. */
@@ -130,24 +132,22 @@ final class StoreCompactor {
     options.close();
   }
 
-  private void run() {
-    try (StoreLease _ = store.tryLease()) {
-      long pauseNanos = 0;
-      while (waitUnlessClosing(POLL_INTERVAL.toNanos() + pauseNanos)) {
+  private void schedulePoll(long pauseNanos) {
+    CompletableFuture.delayedExecutor(
+            POLL_INTERVAL.toNanos() + pauseNanos, TimeUnit.NANOSECONDS, executor)
+        .execute(this::runPoll);
+  }
+
+  private void runPoll() {
+    try (StoreLease lease = store.tryLease()) {
+      if (lease != null) {
         long startNanos = System.nanoTime();
         // A snapshot keeps deleted rows, and an idle store would never release it.
         digests.releaseUnusedSnapshots(false);
         compactIfDue();
-        pauseNanos = PAUSE_FACTOR * (System.nanoTime() - startNanos);
+        schedulePoll(PAUSE_FACTOR * (System.nanoTime() - startNanos));
       }
     }
-  }
-
-  private boolean waitUnlessClosing(long nanos) {
-    if (!store.isClosing()) {
-      LockSupport.parkNanos(nanos);
-    }
-    return !store.isClosing();
   }
 
   void compactIfDue() {
