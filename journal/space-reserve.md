@@ -16,7 +16,9 @@ An application wrote until three of five equal volumes were full. `DEL` then got
 The error is `NOTAPPLIED`, not Valkey's `OOM`: clients retry it, it leaves no hole in a pipeline, and it says nothing false about an earlier attempt of `RJ.ONCE`.
 `DataGrowth` decides by the command's name, before a large value is staged. An overwrite counts as growth, since it takes space until a compaction.
 
-The size of the reserve was not tuned. The retained log counts as used, so a small volume refuses when its store has a little over a third of it.
+The reserve was at first a quarter of a small volume, which is less than its store. One compaction can rewrite all of that. It filled the disk, a concurrent flush failed, and RocksDB stopped
+writes for 5 s: 3 of 36 runs of `NearlyFullGroupTest`, four at a time on four CPUs, failed with `overload`. The reserve now grows with the tables. The retained log counts as used, so a small volume refuses when its store has about a quarter of it.
+RocksDB's own limit on space was rejected, because it judges a compaction by its input, and so refuses those that follow a deletion. `abortAllCompactions` would need a thread that polls the free space. Neither was built.
 
 ## Deleted space that did not return
 

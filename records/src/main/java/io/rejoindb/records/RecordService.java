@@ -2,7 +2,6 @@ package io.rejoindb.records;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
@@ -14,6 +13,7 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.port.ProposalCallback;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.execution.session.ServingPort;
@@ -27,6 +27,8 @@ import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.storage.state.StateStore;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowReader;
+import io.rejoindb.store.StoreException;
+import io.rejoindb.store.StoreLease;
 import io.rejoindb.store.entry.EntryPayload;
 import io.rejoindb.store.rocks.DigestStatus;
 import io.rejoindb.store.rocks.RocksStateStore;
@@ -96,8 +98,7 @@ public final class RecordService {
             ? configuredSettings
             : GroupSettings.createStandalone(options.tokenPolicy().window());
     this.port = port;
-    TaskLoop writerLoop =
-        new OffloadingLoop(coreLoop, new PooledExecutor("write-executor", 1));
+    TaskLoop writerLoop = new OffloadingLoop(coreLoop, new PooledExecutor("write-executor", 1));
     requests =
         new RequestService(
             options.toServingOptions(options.clock(), this.configuredSettings),
@@ -208,6 +209,16 @@ public final class RecordService {
    */
   public void addOwnershipListener(Consumer<SlotOwnership> listener) {
     requireNonNull(layoutValidator).addOwnershipListener(listener);
+  }
+
+  /** See {@link RocksStateStore#estimateCompactionBytes}. Returns 0 without a store. May block. */
+  public long estimateCompactionBytes() {
+    RocksStateStore current = store;
+    try (StoreLease lease = current == null ? null : current.tryLease()) {
+      return current == null || lease == null ? 0 : current.estimateCompactionBytes();
+    } catch (IOException failure) {
+      throw new StoreException(failure);
+    }
   }
 
   /** Returns the applied format and settings, or null if no store has opened. Never blocks. */

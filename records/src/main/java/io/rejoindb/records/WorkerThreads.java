@@ -7,8 +7,6 @@ import io.rejoindb.records.execution.session.Workers;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 
 /** The threads of the request path's workers. They are pooled with the rest of the process. */
 final class WorkerThreads implements Workers {

@@ -2,7 +2,6 @@ package io.rejoindb.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.admin.HttpTransport;
 import io.rejoindb.admin.protocol.Endpoints;
 import io.rejoindb.admin.protocol.ProcessStatus;
@@ -16,6 +15,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.http.HttpResult;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.rejoindb.server.http;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.admin.protocol.ResourceUsage;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -156,6 +156,7 @@ final class DataMember implements Member {
             topology.getLayout().groupSize(),
             node.getBlockingExecutor(),
             () -> records.getRequestService().findSession() != null,
+            records::estimateCompactionBytes,
             moveHost::fetchPeerSpace);
     node.setSpaceGuard(spaceGuard);
     forwardingLinks =

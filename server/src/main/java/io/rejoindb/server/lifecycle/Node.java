@@ -1,6 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.ForeignVolume;
@@ -16,6 +15,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.core.CoreHost;

@@ -2,13 +2,13 @@ package io.rejoindb.server.volume;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.StagedImage;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.ImageImport;
 import io.rejoindb.storage.Volume;

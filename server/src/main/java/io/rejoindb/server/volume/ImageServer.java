@@ -1,8 +1,8 @@
 package io.rejoindb.server.volume;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.netty.channel.Channel;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.ImageProvider;
 import io.rejoindb.storage.image.ChunkRequest;
@@ -36,8 +36,7 @@ public final class ImageServer implements AutoCloseable {
   private final ImageProvider provider;
   private final StorageMetrics metrics;
   private final Consumer<Throwable> onVolumeFailure;
-  private final PooledExecutor executor =
-      new PooledExecutor("image-server", MAX_TRANSFER_COUNT);
+  private final PooledExecutor executor = new PooledExecutor("image-server", MAX_TRANSFER_COUNT);
   private final Set<FrameConnection> connections = new HashSet<>();
   private boolean closed;
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class SpaceGuard {
   private final int memberCount;
   private final Executor blockingExecutor;
   private final BooleanSupplier isLeader;
+  private final LongSupplier compactionBytes;
   private final Supplier<CompletableFuture<List<FreeSpace>>> peerSpaceFetcher;
   private volatile @Nullable LocalDisk volume;
   private volatile @Nullable String shortage;
@@ -37,16 +39,19 @@ public final class SpaceGuard {
   /**
    * Creates an idle guard.
    *
+   * @param compactionBytes gives the most that a compaction of the store writes
    * @param peerSpaceFetcher gives the free space of each other data member that answers
    */
   public SpaceGuard(
       int memberCount,
       Executor blockingExecutor,
       BooleanSupplier isLeader,
+      LongSupplier compactionBytes,
       Supplier<CompletableFuture<List<FreeSpace>>> peerSpaceFetcher) {
     this.memberCount = memberCount;
     this.blockingExecutor = blockingExecutor;
     this.isLeader = isLeader;
+    this.compactionBytes = compactionBytes;
     this.peerSpaceFetcher = peerSpaceFetcher;
   }
 
@@ -64,6 +69,16 @@ public final class SpaceGuard {
     return shortage;
   }
 
+  /**
+   * One compaction can rewrite all of a small store. If it fills the disk, a concurrent flush
+   * fails, and RocksDB stops writes for 5 s. Half of the smallest reserve remains for the log
+   * meanwhile.
+   */
+  static long computeReserveBytes(long volumeBytes, long compactionBytes) {
+    long minBytes = volumeBytes / VOLUME_BYTES_PER_RESERVED_BYTE;
+    return Math.min(MAX_RESERVE_BYTES, Math.max(minBytes, compactionBytes + minBytes / 2));
+  }
+
   private void scheduleCheck(long delayMillis) {
     Executor delayed =
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, blockingExecutor);
@@ -78,8 +93,7 @@ public final class SpaceGuard {
   /** Returns the milliseconds until the next check. */
   private CompletableFuture<Long> checkSpace() {
     LocalDisk disk = requireNonNull(volume);
-    long reserveBytes =
-        Math.min(MAX_RESERVE_BYTES, disk.getTotalBytes() / VOLUME_BYTES_PER_RESERVED_BYTE);
+    long reserveBytes = computeReserveBytes(disk.getTotalBytes(), compactionBytes.getAsLong());
     long freeBytes = disk.getAvailableBytes();
     if (freeBytes >= reserveBytes || !isLeader.getAsBoolean()) {
       shortage = null;

@@ -1,6 +1,5 @@
 package io.rejoindb.server.volume;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
@@ -9,6 +8,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.FetchResult;
 import io.rejoindb.consensus.port.ReplicaStorage;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.Volume;
 import java.io.Closeable;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The core's storage port on a {@link Volume}. The log writer and the applier have a thread each.
- * Catch-up reads, maintenance and image transfers run on pooled threads, so none of them delays a sync.
+ * Catch-up reads, maintenance and image transfers run on pooled threads, so none of them delays a
+ * sync.
  */
 public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   private static final long IDLE_MAINTENANCE_SECONDS = 3;

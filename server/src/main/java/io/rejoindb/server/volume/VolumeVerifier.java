@@ -1,7 +1,7 @@
 package io.rejoindb.server.volume;
 
-import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.image.ImageUnavailableException;

@@ -13,9 +13,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpaceGuardTest {
+  @ParameterizedTest
+  @CsvSource({"160, 0, 40", "160, 50, 70", "1024, 300, 428", "20000, 7000, 512"})
+  void reserveCoversACompactionOfASmallStore(long volumeMib, long storeMib, long expectedMib) {
+    assertThat(SpaceGuard.computeReserveBytes(volumeMib << 20, storeMib << 20))
+        .isEqualTo(expectedMib << 20);
+  }
+
   @Test
   @ExpectedToFail(
       value = "A leader with free space does not ask its followers",
@@ -28,7 +37,11 @@ class SpaceGuardTest {
     BlockingQueue<Runnable> checks = new LinkedBlockingQueue<>();
     SpaceGuard guard =
         new SpaceGuard(
-            3, checks::add, () -> true, () -> CompletableFuture.completedFuture(followerSpace));
+            3,
+            checks::add,
+            () -> true,
+            () -> 0,
+            () -> CompletableFuture.completedFuture(followerSpace));
     try (LocalDisk disk = LocalDisk.lock(directory)) {
       assumeTrue(disk.getAvailableBytes() > 2L << 30, "the leader needs 2 GiB of free space");
       guard.attachVolume(disk);

@@ -363,6 +363,11 @@ public final class RocksStateStore implements StateStore, RowStore {
         + readProperty("rocksdb.live-blob-file-size");
   }
 
+  /** Returns the most that flushing and compacting every table writes. The caller holds a lease. */
+  public long estimateCompactionBytes() throws IOException {
+    return getSizeBytes() - readProperty("rocksdb.live-blob-file-size");
+  }
+
   /** Returns about how many bytes {@code range} takes, without blobs. The caller holds a lease. */
   public long estimateRangeBytes(RowRange range) {
     try (Slice start = new Slice(range.start().bytes());
