@@ -25,6 +25,7 @@ import io.rejoindb.cli.operations.RollingRestartCommand;
 import io.rejoindb.cli.operations.SafeToStopCommand;
 import io.rejoindb.cli.operations.StatusCommand;
 import io.rejoindb.cli.operations.VerifyCommand;
+import io.rejoindb.cli.options.PathArguments;
 import io.rejoindb.cli.setup.ClusterCommand;
 import io.rejoindb.cli.setup.ConfigCommand;
 import io.rejoindb.cli.setup.KubernetesCommand;
@@ -62,7 +63,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -81,8 +81,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "%nRun 'rejoindb COMMAND --help' for a command's options.",
     versionProvider = RootCommand.VersionProvider.class)
 public final class RootCommand {
-  private static final Pattern URL_PREFIX = Pattern.compile("\\s*\\p{Alpha}[\\p{Alnum}+.-]*://");
-
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -158,7 +156,7 @@ public final class RootCommand {
   public static CommandLine configure(CommandLine commandLine) {
     return commandLine
         .registerConverter(Duration.class, createConverter(Quantities::parseDuration))
-        .registerConverter(Path.class, createConverter(RootCommand::parsePath))
+        .registerConverter(Path.class, createConverter(PathArguments::parsePath))
         .registerConverter(SlotSet.class, createConverter(SlotSet::parse))
         .registerConverter(Address.class, createConverter(Ports::parseAddress))
         .registerConverter(
@@ -181,19 +179,10 @@ public final class RootCommand {
         return parser.apply(text);
       } catch (NumberFormatException e) {
         throw new TypeConversionException("expected an integer, but got \"" + text + "\"");
-      } catch (IllegalArgumentException e) {
+      } catch (IllegalArgumentException | ConfigException e) {
         throw new TypeConversionException(e.getMessage());
       }
     };
-  }
-
-  /** {@link Path#of} would take {@code s3://bucket} as a local directory named {@code s3:}. */
-  private static Path parsePath(String text) {
-    if (URL_PREFIX.matcher(text).lookingAt()) {
-      throw new IllegalArgumentException(
-          "expected a path in a mounted file system, but got the URL \"" + text + "\"");
-    }
-    return Path.of(text);
   }
 
   private static int reportUsageError(ParameterException exception) {

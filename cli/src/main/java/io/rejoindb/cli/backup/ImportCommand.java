@@ -6,6 +6,7 @@ import io.rejoindb.backup.export.RecordImport;
 import io.rejoindb.backup.export.RecordImport.Resumption;
 import io.rejoindb.backup.export.WriteCounts;
 import io.rejoindb.backup.valkey.ValkeySource;
+import io.rejoindb.cli.options.PathArguments;
 import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
@@ -54,12 +55,14 @@ public final class ImportCommand implements Callable<Integer> {
           "Resume although keys that were imported no longer exist, and leave them deleted.")
   boolean keepsDeleted;
 
+  /** For an optional parameter, picocli would hide why it is no valid path. */
   @Parameters(paramLabel = "PATH", description = "A file, or the directory of an export.")
-  List<Path> inputPaths = List.of();
+  List<String> pathTexts = List.of();
 
   @Override
   public Integer call() throws IOException {
     Resumption resumption = selectResumption();
+    List<Path> inputPaths = pathTexts.stream().map(PathArguments::parsePath).toList();
     try (ValkeySource source = sourceOptions.createSource(report::printProgress)) {
       if (inputPaths.isEmpty() == (source == null)) {
         throw new ConfigException("pass either PATH or --source");
