@@ -46,6 +46,8 @@ The controller only decides when to run `rebalance`. The planner has no record o
   The first rule retired names only on dead machines. In 6 of 4,812 seeds, a machine came back just after the replacement, its process exited as superseded, and the listed name blocked a later recovery. A replaced name is now retired wherever it is.
 - The first random seeds demanded convergence whenever at most two members were fenced. Two kinds of run cannot have it. A fenced machine that returns erased before the recovery takes the hook's confirmation with it.
   And where an address names no machine, a member with one fenced and one other volume is ambiguous. Both wait for an operator; the simulator counts them.
+- The simulator then excused every wait in such a run. A [stricter check](changed-fault-tests.md#remedies) showed two further waits on Kubernetes, and a bug: a round whose statuses preceded a replacement, and whose inventory followed a power cut, retired the new member as a dead spare.
+  No declaration reached it afterwards. The machine must now be down in the previous inventory too. A spare that returns, gets its seat and fails again within one round can still be retired.
 
 ## Measurements
 

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs a site in rounds. Its only state is timers, so a restart or a second controller changes
- * the timing alone. docs/controller.md has the safety argument.
+ * Repairs a site in rounds. Its state only delays decisions, so a restart or a second controller
+ * changes the timing alone. docs/controller.md has the safety argument.
  */
 public final class Controller {
   /** A healthy site needs no inventory, but a broken hook should show before it is needed. */
@@ -16,6 +16,7 @@ public final class Controller {
 
   private final Site site;
   private final HookCalls hookCalls = new HookCalls();
+  private final RetirementRules retirementRules = new RetirementRules(hookCalls);
   private final ReplacementRules replacementRules;
   private @Nullable Long inventoryTime;
 
@@ -57,7 +58,7 @@ public final class Controller {
         decisions.addAll(RecoveryRules.decide(group, hookCalls));
       }
     }
-    decisions.addAll(RetirementRules.decide(groups, inventory, hookCalls));
+    decisions.addAll(retirementRules.decide(groups, inventory));
     decisions.addAll(RecoveryRules.restartFencedWitnesses(groups, inventory, hookCalls));
     decisions.addAll(
         replacementRules.decide(

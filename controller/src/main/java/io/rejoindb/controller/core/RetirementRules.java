@@ -14,9 +14,19 @@ import java.util.stream.Collectors;
 
 /** Retires the names without a seat: a recovery that lacks a volume waits for every listed name. */
 final class RetirementRules {
-  private RetirementRules() {}
+  private final HookCalls hookCalls;
 
-  static List<Decision> decide(List<GroupSurvey> groups, Inventory inventory, HookCalls hookCalls) {
+  /**
+   * The assignments of the inventory that preceded this round's statuses. A status from before a
+   * machine died cannot show that its process has got no seat in the meantime.
+   */
+  private Map<MemberName, Inventory.Machine> previousAssignments = Map.of();
+
+  RetirementRules(HookCalls hookCalls) {
+    this.hookCalls = hookCalls;
+  }
+
+  List<Decision> decide(List<GroupSurvey> groups, Inventory inventory) {
     ClusterLayout layout = groups.getFirst().view().layout();
     Map<GroupId, GroupSurvey> groupsById =
         groups.stream().collect(Collectors.toMap(group -> group.view().group(), group -> group));
@@ -31,11 +41,14 @@ final class RetirementRules {
           boolean isCommitted = isMembershipCommitted(group.view());
           if (isReplaced(group, name) && (isCommitted || !group.hasLeader())) {
             decisions.add(hookCalls.retireName(name, null, "a later name has its seat"));
-          } else if (isCommitted && !machine.state().isRunning()) {
+          } else if (isCommitted
+              && !machine.state().isRunning()
+              && machine.equals(previousAssignments.get(name))) {
             decisions.add(
                 hookCalls.retireName(name, machine.host(), "it has no seat, and " + machine));
           }
         });
+    previousAssignments = inventory.getAssignments();
     return decisions;
   }
 

@@ -53,6 +53,10 @@ public final class MachineModel {
     assignedHosts.put(name, host);
   }
 
+  public void deleteDetachedVolume(MemberName name, String host) {
+    detachedVolumes.remove(new Volume(name, host));
+  }
+
   /** The hook's {@code start}. Returns whether the caller must start the process. */
   public boolean tryStart(MemberName name, String host, @Nullable String oldHost) {
     boolean isCurrent =

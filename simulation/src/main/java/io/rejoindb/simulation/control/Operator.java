@@ -78,9 +78,14 @@ public final class Operator {
     for (Member member : recipients) {
       CoreHost core = scheduler.findResponsiveCore(member);
       if (core != null && reaches.test(member)) {
-        sendRequest(core, "declare-lost " + lost, replica -> replica.declareLost(declaration));
+        sendDeclaration(core, declaration);
       }
     }
+  }
+
+  public static void sendDeclaration(CoreHost core, LossDeclaration declaration) {
+    sendRequest(
+        core, "declare-lost " + declaration.name(), replica -> replica.declareLost(declaration));
   }
 
   /**

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.controller.core.MachineState;
-import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.SimulatedVolume;
@@ -22,8 +21,9 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Random faults of machines and of up to three controllers, with no operator. The group must return
- * to five voters if at most two members were fenced. In any case, it must lose no write.
+ * Random faults of machines and of up to three controllers. The group must return to five voters if
+ * at most two members were fenced, with no other help than a {@link SiteOperator}'s. In any case,
+ * it must lose no write.
  */
 public final class MachineFaults {
   private static final int EPISODE_COUNT = 3;
@@ -42,12 +42,6 @@ public final class MachineFaults {
     DELAY_CONTROLLER
   }
 
-  /** Why a group within the fault bound still waits at the end of a run. */
-  public enum OperatorCause {
-    FENCED_MACHINE_REUSED_EARLY,
-    MEMBER_HAS_FENCED_AND_OTHER_VOLUME
-  }
-
   private final Environment environment;
   private final EventLoop loop;
   private final SeededRandom random;
@@ -59,7 +53,6 @@ public final class MachineFaults {
   private final int maxFencedCount;
   private final Map<MemberName, SimulatedVolume> copies = new HashMap<>();
   private int fencedMemberCount;
-  private boolean hasReusedMachineEarly;
 
   public MachineFaults(Environment environment, Checkers.Scope scope) {
     this.environment = environment;
@@ -70,7 +63,7 @@ public final class MachineFaults {
     this.maxFencedCount = random.drawChance(0.25) ? 4 : 2;
   }
 
-  /** Returns false if the run ended beyond the fault bound, or with an {@link OperatorCause}. */
+  /** Returns false if the run ended beyond the fault bound. */
   public boolean run() {
     Machines machines =
         new Machines(
@@ -84,7 +77,6 @@ public final class MachineFaults {
     scheduleWrites(machines.getGroup().cluster());
     for (int episode = 0; episode < EPISODE_COUNT; episode++) {
       fencedMemberCount = 0;
-      hasReusedMachineEarly = false;
       copies.clear();
       for (MemberName name : machines.getModel().listAssignedNames()) {
         copies.put(name, machines.copyVolume(name));
@@ -105,9 +97,12 @@ public final class MachineFaults {
         loop.runFor(2 * MAX_CONTROLLER_DELAY);
         return false;
       }
-      if (!machines.waitUntilConverged()) {
-        requireAmbiguousInventory(machines);
-        return false;
+      SiteOperator operator = new SiteOperator(machines);
+      while (!machines.waitUntilConverged()) {
+        if (machines.countMembersWithLostVolume() > 2) {
+          return false;
+        }
+        operator.removeCauseOfWait();
       }
       machines.requireConvergence();
       listMachines(machines, MachineState.FENCED).forEach(machines::bringUp);
@@ -115,17 +110,6 @@ public final class MachineFaults {
       machines.requireConvergence();
     }
     return true;
-  }
-
-  /** The controller may leave a group to an operator only if the hook cannot confirm the loss. */
-  private void requireAmbiguousInventory(Machines machines) {
-    if (hasReusedMachineEarly) {
-      environment.counters().increment(OperatorCause.FENCED_MACHINE_REUSED_EARLY);
-    } else if (machines.getKind() == Machines.Kind.KUBERNETES && machines.hasAmbiguousMember()) {
-      environment.counters().increment(OperatorCause.MEMBER_HAS_FENCED_AND_OTHER_VOLUME);
-    } else {
-      throw new Convergence(machines.getGroup()).createViolation();
-    }
   }
 
   private void scheduleWrites(Cluster cluster) {
@@ -197,9 +181,7 @@ public final class MachineFaults {
                     || (machines.getState(machine) == MachineState.FENCED && !restoresCopies))
             .toList();
     if (!candidates.isEmpty()) {
-      Placement.Machine machine = random.drawElement(candidates);
-      hasReusedMachineEarly |= machines.getState(machine) == MachineState.FENCED;
-      machines.bringUp(machine);
+      machines.bringUp(random.drawElement(candidates));
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -31,9 +32,10 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.network.Links;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -86,7 +88,7 @@ final class Machines {
   private final MachineModel model = new MachineModel();
   private final List<Unit> units = new ArrayList<>();
   private final Set<Placement.Machine> partitionedMachines = new LinkedHashSet<>();
-  private final Set<SimulatedVolume> lostVolumes = new HashSet<>();
+  private final Map<SimulatedVolume, Placement.Machine> machinesByLostVolume = new HashMap<>();
 
   /** Creates the group, with the member of seat {@code i} on machine {@code i}. */
   Machines(Environment environment, Kind kind, int witnessCount, Checkers.Scope scope) {
@@ -144,8 +146,44 @@ final class Machines {
     return scope == Checkers.Scope.ALL;
   }
 
-  boolean isLost(SimulatedVolume volume) {
-    return lostVolumes.contains(volume);
+  /** Returns the machine whose fence destroyed the volume of {@code generation}, if any. */
+  Optional<Placement.Machine> findMachineOfLostVolume(Generation generation) {
+    return findVolume(generation).map(machinesByLostVolume::get);
+  }
+
+  /** Deletes the fenced, detached volumes of a member whose assigned one has {@code generation}. */
+  boolean tryDeleteEarlierVolumes(MemberName name, Generation generation) {
+    Unit assigned = findAssignedUnit(name).orElse(null);
+    if (assigned == null || findVolume(generation).filter(assigned.volume::equals).isEmpty()) {
+      return false;
+    }
+    List<Unit> earlierUnits =
+        units.stream()
+            .filter(unit -> unit.member.name().equals(name) && !unit.equals(assigned))
+            .filter(unit -> getState(unit.machine) == MachineState.FENCED)
+            .toList();
+    earlierUnits.forEach(unit -> model.deleteDetachedVolume(name, unit.machine.host()));
+    units.removeAll(earlierUnits);
+    applyPartitions(); // Their addresses are free again.
+    return !earlierUnits.isEmpty();
+  }
+
+  /** Returns the member of {@code generation} to its volume, if that is intact and detached. */
+  boolean tryReattachVolume(MemberName name, Generation generation) {
+    SimulatedVolume volume = findVolume(generation).orElse(null);
+    Unit detached =
+        units.stream().filter(unit -> unit.volume.equals(volume)).findAny().orElse(null);
+    Unit assigned = findAssignedUnit(name).orElse(null);
+    if (detached == null
+        || assigned == null
+        || detached.equals(assigned)
+        || machinesByLostVolume.containsKey(volume)) {
+      return false;
+    }
+    crashUnit(assigned, ExitCause.KILLED);
+    units.remove(detached);
+    moveMember(name, detached.machine, detached.volume);
+    return true;
   }
 
   List<MemberName> listAssignedNames(Placement.Machine machine) {
@@ -187,7 +225,7 @@ final class Machines {
   void fence(Placement.Machine machine) {
     for (Unit unit : listUnits(machine)) {
       crashUnit(unit, ExitCause.POWER_LOSS);
-      lostVolumes.add(unit.volume);
+      machinesByLostVolume.put(unit.volume, machine);
     }
     setState(machine, MachineState.FENCED);
   }
@@ -242,16 +280,26 @@ final class Machines {
     return new Convergence(group).waitUntilConverged(CONVERGENCE_TIMEOUT);
   }
 
-  /** Returns whether some member has both a fenced and another volume. */
-  boolean hasAmbiguousMember() {
+  /** Also counts a member whose volume was detached when its machine was fenced. */
+  int countMembersWithLostVolume() {
+    return requireNonNull(group.checkers().committedLog().getMembership())
+        .countSeats(seat ->
+            !seat.isWitness()
+                && seat.generation() != null
+                && findMachineOfLostVolume(seat.generation()).isPresent());
+  }
+
+  boolean hasUnfencedVolume(MemberName name) {
+    return units.stream()
+        .anyMatch(unit ->
+            unit.member.name().equals(name) && getState(unit.machine) != MachineState.FENCED);
+  }
+
+  /** Returns the cores that an administration command reaches through the address file. */
+  List<CoreHost> listReachableCores() {
     return model.listAssignedNames().stream()
-        .anyMatch(name ->
-            units.stream()
-                    .filter(unit -> unit.member.name().equals(name))
-                    .map(unit -> getState(unit.machine) == MachineState.FENCED)
-                    .distinct()
-                    .count()
-                == 2);
+        .flatMap(name -> findAddress(name).flatMap(address -> findCore(name, address)).stream())
+        .toList();
   }
 
   /** Requires a voter in every seat, each on the volume that the scheduler has assigned last. */
@@ -265,6 +313,11 @@ final class Machines {
         throw new Violation("NoEviction", holder + " has taken the seat from its replacement");
       }
     }
+  }
+
+  private Optional<SimulatedVolume> findVolume(Generation generation) {
+    return Optional.ofNullable(group.checkers().generations().findOpener(generation.id()))
+        .map(opener -> opener.getProcess().getVolume());
   }
 
   private void setState(Placement.Machine machine, MachineState state) {

@@ -174,12 +174,10 @@ final class SimulatedSite implements Site {
   }
 
   private void sendRequest(CoreHost core, AdminAction action) {
-    if (action instanceof AdminAction.DeclareLost declaration && machines.checksDeclarations()) {
-      CoreHost opener =
-          machines.getGroup().checkers().generations().findOpener(declaration.generation().id());
-      if (opener == null || !machines.isLost(opener.getProcess().getVolume())) {
-        throw new Violation("OnlyLostVolumesAreDeclared", declaration + " names " + opener);
-      }
+    if (action instanceof AdminAction.DeclareLost declaration
+        && machines.checksDeclarations()
+        && machines.findMachineOfLostVolume(declaration.generation()).isEmpty()) {
+      throw new Violation("OnlyLostVolumesAreDeclared", declaration + " names an intact volume");
     }
     core.deliver(replica -> {
       RequestResult result = action.applyTo(replica);

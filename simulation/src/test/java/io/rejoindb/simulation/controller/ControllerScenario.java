@@ -113,6 +113,29 @@ public enum ControllerScenario {
         run.machines.requireConvergence();
       }),
 
+  /**
+   * A slow round has a status from before a replacement, and an inventory in which that is down.
+   */
+  CUT_POWER_OF_REPLACEMENT_DURING_ROUND(
+      Machines.Kind.SYSTEMD,
+      run -> {
+        run.machines.cutPower(getMachine(1));
+        SimulatedSite slowSite = new SimulatedSite(run.machines);
+        slowSite.setDelays(new SimulatedSite.Delays(() -> 1, () -> 20 * SECOND, () -> 1));
+        slowSite.restart();
+        run.site.restart();
+        run.runFor(15 * SECOND);
+        run.site.crash();
+        MemberName replacement = run.getName(6);
+        Machines.ALL.stream()
+            .filter(machine -> run.machines.listAssignedNames(machine).contains(replacement))
+            .forEach(run.machines::cutPower);
+        run.runFor(30 * SECOND);
+        if (!run.machines.getModel().listAssignedNames().contains(replacement)) {
+          throw new Violation("Script", "expected that " + replacement + " stays listed");
+        }
+      }),
+
   /** The machine of a replaced member stays down in a power cut that destroys another. */
   CUT_POWER_AFTER_REPLACEMENT(
       Machines.Kind.SYSTEMD,

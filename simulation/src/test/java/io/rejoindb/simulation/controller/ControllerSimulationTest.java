@@ -3,7 +3,9 @@ package io.rejoindb.simulation.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.Placement;
+import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.controller.core.Decision;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -95,6 +97,41 @@ class ControllerSimulationTest {
     Machines.ALL.forEach(machines::cutPower);
     machines.fence(lostMachine);
     Machines.ALL.stream().filter(other -> !other.equals(lostMachine)).forEach(machines::bringUp);
+
+    new SimulatedSite(machines).restart();
+
+    machines.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The hook cannot attach a volume again", withExceptions = Violation.class)
+  void recoversAlthoughAReplacementHasJustDetachedAnIntactVolume() {
+    Machines machines = createKubernetesMachines();
+    Placement.Machine downMachine = Machines.ALL.get(1);
+    Machines.ALL.forEach(machines::cutPower);
+    machines.bringUp(Machines.ALL.get(7));
+    MemberName name = machines.listAssignedNames(downMachine).getFirst();
+    machines.applyStart(
+        new Decision.Start(name, MemberKind.DATA, Machines.ALL.get(7).host(), downMachine.host()));
+    Machines.ALL.forEach(machines::bringUp);
+
+    new SimulatedSite(machines).restart();
+
+    machines.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(value = "The intact member may run on a copy", withExceptions = Violation.class)
+  void recoversFromTwoFencedMembersAlthoughAThirdHasAFencedEarlierVolume() {
+    Machines machines = createKubernetesMachines();
+    MemberName name = machines.listAssignedNames(Machines.ALL.get(1)).getFirst();
+    machines.fence(Machines.ALL.get(1));
+    machines.moveMember(name, Machines.ALL.get(7), machines.getGroup().cluster().createVolume());
+    assertThat(machines.waitUntilConverged()).isTrue();
+    Machines.ALL.subList(2, Machines.ALL.size()).forEach(machines::cutPower);
+    machines.cutPower(Machines.ALL.getFirst());
+    List.of(2, 3).forEach(index -> machines.fence(Machines.ALL.get(index)));
+    List.of(0, 4, 5, 6, 7, 8).forEach(index -> machines.bringUp(Machines.ALL.get(index)));
 
     new SimulatedSite(machines).restart();
 
