@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one group has committed and acknowledged, and when by the correct clock. */
@@ -80,6 +81,14 @@ final class GroupRecord implements Observer {
     return acknowledgements.stream()
         .filter(each -> each.timeMillis + each.clockErrorMillis < beforeMillis)
         .toList();
+  }
+
+  /** Returns each ownership under which a write was acknowledged before {@code beforeMillis}. */
+  Stream<SlotOwnership> streamServedOwnerships(long beforeMillis) {
+    return acknowledgements.stream()
+        .filter(each -> each.timeMillis < beforeMillis)
+        .map(Acknowledgement::ownership)
+        .distinct();
   }
 
   long getMaxClockErrorMillis() {

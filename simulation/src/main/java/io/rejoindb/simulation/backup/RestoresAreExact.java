@@ -27,7 +27,6 @@ import io.rejoindb.store.state.OwnershipRows;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,7 +99,6 @@ final class RestoresAreExact {
       restoredGroups.put(backup.group(), rows);
     }
     SlotSet ownedSlots = SlotSet.EMPTY;
-    List<SlotOwnership> owners = new ArrayList<>();
     for (RestoredRows rows : restoredGroups.values()) {
       SlotOwnership ownership = rows.readOwnership();
       SlotSet slots = ownership.getOwnedSlots();
@@ -108,26 +106,12 @@ final class RestoresAreExact {
           !ownedSlots.intersects(slots), point, "has two owners of " + slots.intersect(ownedSlots));
       require(!ownership.needsConfirmation(), point, "has unconfirmed slots " + slots);
       ownedSlots = ownedSlots.union(slots);
-      owners.add(ownership);
       if (!slots.isEmpty()) {
         rows.checkWrites();
       }
     }
     require(ownedSlots.equals(SlotSet.ALL), point, "has only slots " + ownedSlots);
-    // A slot belongs to its source until that group's clock has reached the release.
-    long clockErrorMillis =
-        site.records.values().stream()
-            .mapToLong(GroupRecord::getMaxClockErrorMillis)
-            .max()
-            .orElse(0);
-    for (GroupRecord record : site.records.values()) {
-      record
-          .listAcknowledgements(point.getCompleteTime().toEpochMilli() - clockErrorMillis)
-          .stream()
-          .map(Acknowledgement::ownership)
-          .distinct()
-          .forEach(served -> owners.forEach(owner -> checkEpochs(point, served, owner)));
-    }
+    restoredGroups.values().forEach(RestoredRows::checkCopyIsCurrent);
   }
 
   private void checkEpochs(RestorePoint point, SlotOwnership served, SlotOwnership restored) {
@@ -192,6 +176,17 @@ final class RestoresAreExact {
     SlotOwnership readOwnership() {
       return OwnershipRows.readOwnership(
           rows.getLatestRows(), point.manifest().layout().getInitialSlots(backup.group()));
+    }
+
+    /**
+     * A slot belongs to the source of its move until that group's clock has reached the release.
+     */
+    void checkCopyIsCurrent() {
+      SlotOwnership restored = readOwnership();
+      long limitMillis = point.getCompleteTime().toEpochMilli() - record.getMaxClockErrorMillis();
+      site.records.values().stream()
+          .flatMap(other -> other.streamServedOwnerships(limitMillis))
+          .forEach(served -> checkEpochs(point, served, restored));
     }
 
     void checkWrites() {

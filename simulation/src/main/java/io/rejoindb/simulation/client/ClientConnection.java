@@ -159,7 +159,7 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
                 readReplies();
                 if (!history.isRefusedFor(MAX_REFUSAL_MILLIS)
                     && !history.hasBlockedOperation(host.hasBeenPaused())
-                    && !checker.hasSlotReturnedToHeldRequest(history)) {
+                    && !checker.hasSlotReturnedToHeldRequest(history, host.findHistory())) {
                   host.checkClosedConnection();
                 }
                 close();

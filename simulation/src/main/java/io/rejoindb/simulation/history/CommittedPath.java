@@ -2,6 +2,7 @@ package io.rejoindb.simulation.history;
 
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.simulation.model.ModelState;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ final class CommittedPath {
       }
     }
     return null;
+  }
+
+  /** Returns whether a step that committed after {@code operation} was sent acquired its slot. */
+  boolean hasAcquiredSlotAfter(Operation operation) {
+    int slot = ModelState.computeSlot(operation.keyPartition);
+    return commits.subList(findDepthAtSending(operation), commits.size()).stream()
+        .map(commit -> commit.step.ownership)
+        .dropWhile(ownership -> ownership.ownsSlot(slot))
+        .anyMatch(ownership -> ownership.ownsSlot(slot));
   }
 
   /** Returns the depth of the last step that was committed before {@code operation} was sent. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogPosition;
@@ -30,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the clients' history is linearizable, without a search: leaders report the order in
@@ -105,15 +107,14 @@ public final class HistoryChecker implements Observer, ServingHosts.Listener {
   }
 
   /**
-   * Returns whether this group has acquired a slot between the redirection of a write and the
+   * Returns whether {@code history} has acquired a slot between the redirection of a write and the
    * release of an earlier request for it. That request is then blocked, and the connection closes.
    */
-  public boolean hasSlotReturnedToHeldRequest(ConnectionHistory connection) {
-    return connection
-        .streamWritesRedirectedBehindRequest()
-        .map(write -> ModelState.computeSlot(write.keyPartition))
-        .anyMatch(slot ->
-            paths.values().stream().anyMatch(path -> path.getLastStep().ownership.ownsSlot(slot)));
+  public boolean hasSlotReturnedToHeldRequest(
+      ConnectionHistory connection, @Nullable History history) {
+    CommittedPath path = history == null ? null : paths.get(history.id());
+    return path != null
+        && connection.streamWritesRedirectedBehindRequest().anyMatch(path::hasAcquiredSlotAfter);
   }
 
   public ModelState getCommittedState(HistoryId historyId) {

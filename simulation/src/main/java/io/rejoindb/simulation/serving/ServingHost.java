@@ -9,6 +9,7 @@ import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.VolumeUse;
@@ -187,6 +188,12 @@ public final class ServingHost implements LocalReplica {
         layout.getDimensions(),
         layout.getInitialSlots(group),
         settings.tokenPolicy().window().toMillis());
+  }
+
+  /** Returns the history of this process's volume. */
+  public @Nullable History findHistory() {
+    CoreHost core = process.getCore();
+    return core == null ? null : core.getStorage().getHistory();
   }
 
   public boolean hasBeenPaused() {
