@@ -90,9 +90,11 @@ def swap_and_roll_back(injector):
     time.sleep(0.5)
     cluster.stop_members(names + injector.list_witnesses())
     cluster.volumes.update(snapshots)
-    cluster.start_members(other_names)
-    cluster.start_members(names[2:4] + lagging_names)
-    injector.wait_in_refusal(names[2:])
+    with injector.expect_no_service("recovery_waits", names):
+        cluster.start_members(names[2:4] + lagging_names)
+        injector.wait_in_refusal(names[2:])
+        cluster.start_members(other_names)
+        injector.wait_in_refusal(other_names)
     swap_volumes(injector, names[:2], names[:2])
 
 

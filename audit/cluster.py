@@ -14,12 +14,12 @@ WITNESS_NAME = "audit-witness-0"
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def wait_until(condition, description, timeout_seconds=90):
+def wait_until(condition, description, timeout_seconds=90, interval_seconds=0.05):
     deadline = time.monotonic() + timeout_seconds
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"expected within {timeout_seconds} s: {description}")
-        time.sleep(0.05)
+        time.sleep(interval_seconds)
     return result
 
 

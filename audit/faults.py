@@ -7,9 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 from . import keys, large_values, volumes, workloads
 from .client import Client
 from .cluster import WITNESS_NAME, wait_until
+from .event_logs import EventLogs
 
 INVALID_CONFIGURATION_EXIT_CODE = 2
 SUPERSEDED_EXIT_CODE = 5
+MAX_RECOVERY_COUNT = 10
+MAX_KILL_COUNT = 4
 
 
 def kill_two(injector):
@@ -197,27 +200,72 @@ def restart_site(injector):
     injector.start_in_random_order(names)
 
 
+def restart_without_observers(injector):
+    """Group 0 has all its volumes, but waits for a majority of its observers in group 1."""
+    cluster = injector.cluster
+    members, observers = cluster.list_members(), cluster.list_members(group=1)
+    cluster.stop_members(list(cluster.ports))
+    with injector.expect_no_service("recovery_waits", members):
+        injector.start_in_random_order(members + injector.list_witnesses() + observers[:2])
+        injector.wait_in_refusal(members)
+    cluster.start_members(observers[2:])
+
+
 def restart_during_recovery(injector):
-    """Rolls two volumes back to an earlier generation, and kills members while they recover."""
+    """Kills members in a recovery that needs no operator, and in one that needs `declare-lost`."""
+    # A witness vouches for one outdated volume.
+    for rollback_count, declares_loss in [(len(injector.list_witnesses()), False), (2, True)]:
+        is_interrupted = any(
+            interrupt_recovery(injector, rollback_count, declares_loss)
+            for _ in range(MAX_RECOVERY_COUNT)
+        )
+        injector.record_observation(
+            "recovery_survives_kills", f"a kill with {rollback_count} rollbacks", True, is_interrupted
+        )
+
+
+def interrupt_recovery(injector, rollback_count, declares_loss):
+    """Restarts group 0 with volumes of an earlier generation. Returns whether a kill was in time."""
     cluster = injector.cluster
     names = injector.list_leader_first()
-    snapshots = volumes.take_snapshots(cluster, names[:2])
-    cluster.stop_members(names[:2])
-    cluster.start_members(names[:2])
-    injector.wait_for_write()
-    cluster.wait_until_ready(names)
+    rolled_back_names = names[:rollback_count]
+    snapshots = volumes.take_snapshots(cluster, rolled_back_names)
+    cluster.stop_members(rolled_back_names)
+    cluster.start_members(rolled_back_names)
+    injector.wait_until_repaired()
     cluster.stop_members(names)
     cluster.volumes.update(snapshots)
     cluster.start_members(names)
-    injector.declare_volumes_lost(names[:2])
-    for _ in range(4):
+    with ThreadPoolExecutor(1) as executor:
+        # A restart forgets a declaration, so this repeats it until the group is ready.
+        recovery = executor.submit(
+            injector.declare_awaited_volumes_lost, rolled_back_names if declares_loss else []
+        )
+        is_interrupted = kill_during_recovery(injector, names)
+        recovery.result()
+    injector.wait_until_repaired()
+    return is_interrupted
+
+
+def kill_during_recovery(injector, names):
+    """Kills members after each Prepare, and returns whether a kill preceded the first proven voter."""
+    cluster = injector.cluster
+    logs = EventLogs(cluster, names)
+    for kill_index in range(MAX_KILL_COUNT):
+        wait_until(
+            lambda: logs.read_event_kinds() & {"RECOVERY_PREPARE_STARTED", "PROVEN"},
+            "a recovery starts",
+            interval_seconds=0.001,
+        )
         victims = injector.random.sample(names, injector.random.randint(1, 3))
-        cluster.wait_for_state(victims[0], "running")
-        time.sleep(injector.random.uniform(0, 0.5))
+        cluster.signal_members(victims, signal.SIGKILL)
+        has_recovered = "PROVEN" in logs.read_event_kinds()
         cluster.stop_members(victims)
+        logs.forget_kind("RECOVERY_PREPARE_STARTED")
         cluster.start_members(victims)
-    # A restart forgets a declaration.
-    injector.declare_awaited_volumes_lost(names[:2])
+        if has_recovered:
+            return kill_index > 0
+    return True
 
 
 def hide_last_holder(injector):
@@ -332,6 +380,7 @@ FAULTS = [
     swap_across_groups,
     swap_in_cold_restart,
     restart_site,
+    restart_without_observers,
     restart_during_recovery,
     hide_last_holder,
     lose_member,
