@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Increments and reads counters in every group through the Java client of another release. */
 final class PreviousClientLoad implements AutoCloseable {
+  /** The fewest rounds that {@link #verifyNoFailedRequest} accepts. */
+  static final int MIN_ROUND_COUNT = 100;
+
   private static final String PROGRAM =
       """
       import io.rejoindb.client.*;
@@ -56,6 +59,10 @@ final class PreviousClientLoad implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(outputFile.toFile())
             .start();
+  }
+
+  boolean isRunning() {
+    return process.isAlive();
   }
 
   /** Stops the program, and asserts that no call has failed or returned a wrong value. */

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.backup.ArchivedCluster;
 import io.rejoindb.backup.archiver.ArchiveState.Plain;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.ClusterId;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQueryResult.Failure;
 import io.rejoindb.transfer.ArchiveReply;
@@ -83,6 +87,21 @@ class GroupArchiverTest {
         .isEqualTo(ArchivedCluster.toInstant(2.999).toEpochMilli());
   }
 
+  @Test
+  void reportsAGapOnceSlotsHaveHadNoOwnerForOverASecond() throws IOException {
+    SlotSet slots = new SlotSet(List.of(new SlotRange(0, 99)));
+    group.setOwnership(
+        group.getOwnership().assignSlots(slots, SlotEpoch.fromLong(1), new GroupId(1)), 2);
+    GroupArchiver archiver = startArchiver();
+    assertThat(archiver.getState()).isEqualTo(Plain.STARTING);
+
+    nowNanos += Duration.ofMillis(1_001).toNanos();
+    answerPoll(archiver);
+
+    assertThat(archiver.getState().describeState())
+        .isEqualTo("GAP: slots 0-99 have no single owner");
+  }
+
   /** Resumes the archive of a group that commits nothing further. */
   private GroupArchiver startArchiver() throws IOException {
     ClusterId clusterId = cluster.getPoints().selectBackup().manifest().clusterId();
@@ -95,8 +114,12 @@ class GroupArchiverTest {
     assertThat(archiver.createRequest()).isEqualTo(ArchiveRequest.PROBE);
     archiver.handleReply(
         new ArchiveReply(Failure.OTHER_HISTORY, List.of(), 0, group.createNextRequest()));
+    answerPoll(archiver);
+    return archiver;
+  }
+
+  private static void answerPoll(GroupArchiver archiver) throws IOException {
     archiver.createRequest();
     archiver.handleReply(new ArchiveReply(null, List.of(), NOW.toEpochMilli(), null));
-    return archiver;
   }
 }
