@@ -86,8 +86,11 @@ It would take a new role, a witness that votes but vouches for nothing, in the l
 
 The target of 1 s holds for the loss, and for the roll only where four replicas remain. With three, no protocol can commit while one restarts, so the stall is a process's start and a recovery. `rolling-restart` waits instead.
 
-A third of those 2.6 s was a bug. Each recovery extends the timeouts for 30 s, and the leader kept its term for that extension although a voter's connection had closed. The next recovery waited for it.
+Most of those 2.6 s was needless. Each recovery extends the timeouts for 30 s, and the leader kept its term for that extension although a voter's connection had closed. The next recovery waited for it.
 It now steps down at once. In the simulator, from a process's start to the recovery's membership took 806 to 1,010 ms from the second restart on, and now takes 8 to 19 ms.
+
+Native servers then still stalled for 1,654 and 1,637 ms. The lost zone also holds observers, and the recovery gave those 1.5 s after a majority had answered, which the simulator did not model.
+That wait looks for a rollback. But if every quorum contains a process that is still proven, every commit is in the memory of a running process. Such a recovery now needs only the majority.
 
 The 3 s also applied to members that answered but had stalled volumes. A busy disk thus cost two members their votes, and the group stopped when two others were killed. Such members now get 30 s.
 The price is that a crash within 30 s of two disks that hang for good stops the group until `declare-lost`. A planned restart waits, since there is no spare voter.

@@ -144,6 +144,11 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   @Override
+  public void fetchFromQuorum(Duration timeout, Consumer<Answers> onFetched) {
+    agent.fetchFromQuorum(timeout, onFetched);
+  }
+
+  @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
     agent.syncWatermark(watermark, timeout, onSynced);
   }

@@ -129,12 +129,17 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
-    new ObserverRound(topology, host, null, ownWatermarks, onFetched).start(timeout);
+    new ObserverRound(topology, host, null, ownWatermarks, onFetched).askAll(timeout);
+  }
+
+  @Override
+  public void fetchFromQuorum(Duration timeout, Consumer<Answers> onFetched) {
+    new ObserverRound(topology, host, null, ownWatermarks, onFetched).askQuorum(timeout);
   }
 
   @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
-    new ObserverRound(topology, host, watermark, ownWatermarks, onSynced).start(timeout);
+    new ObserverRound(topology, host, watermark, ownWatermarks, onSynced).askQuorum(timeout);
   }
 
   @Override

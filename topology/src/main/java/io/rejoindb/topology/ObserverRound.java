@@ -39,6 +39,7 @@ final class ObserverRound {
   private final List<GossipLink> links = new ArrayList<>();
   private final Map<MemberName, GroupId> answeredNames = new HashMap<>();
   private final Set<MemberAddress> pendingTargets = new HashSet<>();
+  private boolean awaitsAll;
   private boolean isFinished;
 
   /**
@@ -63,8 +64,16 @@ final class ObserverRound {
     this.countedObservers = observers.retainCreated(topology::isKnownToBeCreated);
   }
 
-  /** Runs {@code onFinished} in a later task, within {@code timeout}. */
-  void start(Duration timeout) {
+  /** Like {@link #askQuorum}, but also waits for the others: any may have the latest watermark. */
+  void askAll(Duration timeout) {
+    awaitsAll = true;
+    askQuorum(timeout);
+  }
+
+  /**
+   * Runs {@code onFinished} in a later task, once a quorum has answered or after {@code timeout}.
+   */
+  void askQuorum(Duration timeout) {
     host.schedule(timeout, this::finishRound);
     askSilentObservers();
     host.schedule(Duration.ZERO, this::checkCompletion);
@@ -136,9 +145,8 @@ final class ObserverRound {
         : countedObservers.isWriteQuorum(countAnswers);
   }
 
-  /** A fetch also waits for the pending requests: any observer may have the latest watermark. */
   private void checkCompletion() {
-    if (hasQuorum() && (syncedWatermark != null || pendingTargets.isEmpty())) {
+    if (hasQuorum() && (!awaitsAll || pendingTargets.isEmpty())) {
       finishRound();
     }
   }

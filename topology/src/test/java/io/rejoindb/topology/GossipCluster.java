@@ -35,6 +35,7 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.model.Watermark;
+import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
@@ -145,6 +146,12 @@ final class GossipCluster implements AutoCloseable {
       CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
       loop.execute(
           () -> gossip.fetchWatermarks(timeout, answers -> result.complete(answers.watermarks())));
+      return result.orTimeout(30, TimeUnit.SECONDS).join();
+    }
+
+    OutsideWatermarks.Answers fetchFromQuorum(Duration timeout) {
+      CompletableFuture<OutsideWatermarks.Answers> result = new CompletableFuture<>();
+      loop.execute(() -> gossip.fetchFromQuorum(timeout, result::complete));
       return result.orTimeout(30, TimeUnit.SECONDS).join();
     }
 

@@ -122,6 +122,18 @@ class GossipTest {
     }
   }
 
+  @Test
+  void fetchFromQuorumDoesNotWaitForASilentObserver() {
+    try (GossipCluster cluster = new GossipCluster(2)) {
+      cluster.startAll();
+      cluster.getMember("orders-1-1").stop();
+      cluster.listen(new MemberName("orders-1-1"));
+
+      assertThat(cluster.getMember("orders-0-0").fetchFromQuorum(Duration.ofHours(1)).hasQuorum())
+          .isTrue();
+    }
+  }
+
   private static double measureBytesPerProcessOfLeaderChange(int groupCount) {
     try (GossipCluster cluster = new GossipCluster(groupCount)) {
       cluster.startAll();

@@ -45,6 +45,11 @@ public interface OutsideWatermarks {
    */
   void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched);
 
+  /** Like {@link #fetchWatermarks}, but need not wait for the observers beyond a quorum. */
+  default void fetchFromQuorum(Duration timeout, Consumer<Answers> onFetched) {
+    fetchWatermarks(timeout, onFetched);
+  }
+
   /**
    * Has the observers sync {@code watermark} to their volumes. One that holds another history of
    * the same or a higher epoch does not count. {@code onSynced} runs once, within {@code timeout}.

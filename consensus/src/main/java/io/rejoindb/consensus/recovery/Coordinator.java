@@ -199,14 +199,18 @@ public final class Coordinator {
     if (found != null || state.isLeaving()) {
       probe = null;
     } else if (retries.isRoundDue()) {
-      continueProbe(probe != null ? probe : startProbe(), evidence);
+      continueProbe(probe != null ? probe : startProbe(evidence), evidence);
     }
   }
 
-  private ProbeRound startProbe() {
+  private ProbeRound startProbe(Evidence evidence) {
     ProbeRound round = new ProbeRound(timers, peers, announcer, retries.getRoundTimeout());
     probe = round;
-    observerReports.fetchWatermarks(round::recordObserverQuorum);
+    if (evidence.hasProvenVoterInEveryQuorum() && !forcedRecovery.isActive()) {
+      observerReports.fetchFromQuorum(round::recordObserverQuorum);
+    } else {
+      observerReports.fetchWatermarks(round::recordObserverQuorum);
+    }
     return round;
   }
 

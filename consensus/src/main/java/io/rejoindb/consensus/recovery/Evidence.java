@@ -178,6 +178,20 @@ final class Evidence {
                 .thenComparing(other -> other.report().lastPosition()));
   }
 
+  /**
+   * Returns whether every commit in K needed a process that still runs, and so has lost nothing.
+   */
+  boolean hasProvenVoterInEveryQuorum() {
+    return !Quorum.isReached(getMembership(), seat -> !isHeldByProvenProcess(seat));
+  }
+
+  private boolean isHeldByProvenProcess(Seat seat) {
+    PeerTable.PeerReport reporter = findReporter(seat);
+    return reporter != null
+        && reporter.report().has(Report.Flag.PROVEN)
+        && seat.isHeldBy(reporter.report().generation());
+  }
+
   boolean isHeard(Seat seat) {
     return findReporter(seat) != null;
   }

@@ -8,11 +8,11 @@ import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.RecoveryObstacle;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,19 +39,27 @@ public final class ObserverReports {
 
   /** Asks the observers, and runs {@code onQuorum} if a quorum answers this request. */
   void fetchWatermarks(Runnable onQuorum) {
-    Duration timeout = timers.getTiming().getObserverTimeout();
-    refetchTimer.start(timeout.toNanos());
-    observers.fetchWatermarks(
-        timeout,
-        answers -> {
-          answers.watermarks().forEach(this::addWatermark);
-          awaitedObservers = answers.awaitedObservers();
-          if (answers.hasQuorum()) {
-            quorumTimer.start(2 * timeout.toNanos());
-            onQuorum.run();
-          }
-          timers.requestTick();
-        });
+    observers.fetchWatermarks(timers.getTiming().getObserverTimeout(), startRequest(onQuorum));
+  }
+
+  /** Like {@link #fetchWatermarks}, but a silent minority of the observers does not delay it. */
+  void fetchFromQuorum(Runnable onQuorum) {
+    observers.fetchFromQuorum(timers.getTiming().getObserverTimeout(), startRequest(onQuorum));
+  }
+
+  /** Returns the callback for the answers. */
+  private Consumer<OutsideWatermarks.Answers> startRequest(Runnable onQuorum) {
+    long timeout = timers.getTiming().getObserverTimeout().toNanos();
+    refetchTimer.start(timeout);
+    return answers -> {
+      answers.watermarks().forEach(this::addWatermark);
+      awaitedObservers = answers.awaitedObservers();
+      if (answers.hasQuorum()) {
+        quorumTimer.start(2 * timeout);
+        onQuorum.run();
+      }
+      timers.requestTick();
+    };
   }
 
   private void addWatermark(Watermark watermark) {

@@ -15,6 +15,11 @@ record ObserverEvents(OutsideWatermarks observers, Executor core) implements Out
   }
 
   @Override
+  public void fetchFromQuorum(Duration timeout, Consumer<Answers> onFetched) {
+    observers.fetchFromQuorum(timeout, wrapCallback(onFetched));
+  }
+
+  @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
     observers.syncWatermark(watermark, timeout, wrapCallback(onSynced));
   }

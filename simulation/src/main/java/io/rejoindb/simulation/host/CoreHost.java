@@ -279,6 +279,17 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
+    if (cluster.getWatermarks().isMinoritySilent()) {
+      process.schedule(
+          timeout.toNanos() - HostSettings.MAX_BATCHING_DELAY,
+          () -> fetchFromQuorum(Duration.ZERO, onFetched));
+    } else {
+      fetchFromQuorum(timeout, onFetched);
+    }
+  }
+
+  @Override
+  public void fetchFromQuorum(Duration timeout, Consumer<Answers> onFetched) {
     askObservers(timeout, cluster.getWatermarks()::answerFetch, onFetched);
   }
 

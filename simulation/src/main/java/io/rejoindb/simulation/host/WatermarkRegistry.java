@@ -19,11 +19,21 @@ public final class WatermarkRegistry {
   private final WatermarkTable watermarks = new WatermarkTable();
 
   private boolean reachable = true;
+  private boolean isMinoritySilent;
 
   WatermarkRegistry() {}
 
   public void setReachable(boolean reachable) {
     this.reachable = reachable;
+  }
+
+  /** Makes a fetch from all observers last until its timeout, as in the outage of a zone. */
+  public void setMinoritySilent(boolean silent) {
+    isMinoritySilent = silent;
+  }
+
+  boolean isMinoritySilent() {
+    return isMinoritySilent;
   }
 
   Answers answerFetch() {

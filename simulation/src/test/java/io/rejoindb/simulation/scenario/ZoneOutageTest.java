@@ -85,6 +85,7 @@ class ZoneOutageTest {
   void threeVotersServeSoonAfterARestartedProcessHasReturned(String name, String lostNames) {
     script.createGroup("A");
     script.partition(lostNames);
+    script.getGroup().cluster().getWatermarks().setMinoritySilent(true);
     environment.loop().runFor(5 * SECOND);
 
     // The first recovery extends the timeouts, as in a rolling restart.
@@ -99,6 +100,20 @@ class ZoneOutageTest {
       script.requireWrite();
       environment.loop().runFor(SECOND / 10);
     }
+  }
+
+  @Test
+  void coldRestartGivesSilentObserversTheirTimeout() {
+    script.createGroup("A");
+    script.getGroup().cluster().getWatermarks().setMinoritySilent(true);
+    long recoveryCount = countRecoveries();
+
+    script.cutPower("ABCDEW");
+    script.restart("ABCDEW");
+    environment.loop().runFor(SECOND);
+
+    assertThat(countRecoveries()).isEqualTo(recoveryCount);
+    script.requireWrite();
   }
 
   @Test
