@@ -71,6 +71,14 @@ public interface Disk {
    */
   default void lockForWriting() throws IOException {}
 
+  /**
+   * Syncs the files and directories that another program, such as {@code cp}, may have left
+   * unsynced. Returns their paths.
+   */
+  default List<String> syncRecentChanges() throws IOException {
+    return List.of();
+  }
+
   /** Makes {@code directory} and everything under it inaccessible to other users. */
   default void restrictAccess(String directory) throws IOException {}
 

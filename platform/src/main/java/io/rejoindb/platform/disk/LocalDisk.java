@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,6 +32,10 @@ public final class LocalDisk implements Disk, AutoCloseable {
   public static final int BLOCK_SIZE = 4096;
 
   private static final int DIRECTORY_MODE = 0700;
+
+  /** Linux writes changes back after 30 s by default. This leaves time for a slow disk. */
+  private static final Duration MAX_WRITEBACK_DELAY = Duration.ofMinutes(10);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalDisk.class);
 
   private final Path directory;
@@ -115,6 +121,11 @@ public final class LocalDisk implements Disk, AutoCloseable {
       fileLock = PathHandle.lockFile(resolve(LOCK_FILE), directory);
       isLockedForWriting = true;
     }
+  }
+
+  @Override
+  public List<String> syncRecentChanges() throws IOException {
+    return RecentChanges.syncTree(resolve(ROOT), Instant.now().minus(MAX_WRITEBACK_DELAY));
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -40,6 +42,20 @@ class LocalDiskTest {
         startLatch.await();
       }
       assertThatThrownBy(measurement::join).hasCauseInstanceOf(IllegalStateException.class);
+    }
+  }
+
+  @Test
+  void syncsACopyThatKeptItsModificationTimes() throws IOException {
+    Path table = Files.createDirectory(directory.resolve("store")).resolve("1.sst");
+    Files.setLastModifiedTime(Files.writeString(table, "rows"), FileTime.fromMillis(0));
+    Files.createSymbolicLink(directory.resolve("link"), parent);
+
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      disk.lockForWriting();
+
+      assertThat(disk.syncRecentChanges()).containsExactly("store/1.sst", "store", Disk.ROOT);
+      assertThat(RecentChanges.syncTree(directory, Instant.now().plusSeconds(60))).isEmpty();
     }
   }
 

@@ -61,6 +61,7 @@ public final class VolumeRoot {
     disk.lockForWriting();
     IdentityFiles files = readOwnIdentity(disk, owner);
     disk.restrictAccess(Disk.ROOT);
+    disk.syncRecentChanges();
     if (files == null) {
       files =
           IdentityFiles.create(disk, new Identity(owner, 1, false, DurableState.EMPTY), blockSize);
