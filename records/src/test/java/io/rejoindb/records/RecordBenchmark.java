@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ import java.util.stream.IntStream;
  * Measures the record service alone: entries commit at once, and there is no network or log.
  *
  * <p>Usage: {@code RecordBenchmark DIRECTORY KEY_COUNT WORKLOAD...}, where a workload is {@code
- * set}, {@code once-sequenced}, {@code once-opaque}, {@code get}, {@code mixed} or {@code outbox}.
+ * set}, {@code once-sequenced}, {@code once-opaque}, {@code get}, {@code mixed}, {@code outbox}, or one that appends to a single key: {@code LPUSH}, {@code ZADD} or {@code XADD}.
  */
 final class RecordBenchmark implements ServingPort {
   private static final int CONNECTION_COUNT = 8;
@@ -48,6 +49,9 @@ final class RecordBenchmark implements ServingPort {
   private static final byte[] SET = "SET".getBytes(UTF_8);
   private static final byte[] GET = "GET".getBytes(UTF_8);
   private static final byte[] ONCE = "RJ.ONCE".getBytes(UTF_8);
+
+  /** The arguments after the key. A random number replaces {@code #}. */
+  private static final Map<String, String> APPEND_SUFFIXES = Map.of("LPUSH", "v".repeat(100), "ZADD", "# member:#", "XADD", "* field " + "v".repeat(100));
 
   private final RecordService service =
       new RecordService(
@@ -126,6 +130,11 @@ final class RecordBenchmark implements ServingPort {
       ByteBuffer token = ByteBuffer.allocate(25).put((byte) 1).putLong(streamId).putLong(0);
       token.putLong(workload.equals("once-opaque") ? random.nextLong() | Long.MIN_VALUE : number);
       return TestConnection.createRequest(ONCE, key, token.array(), SET, key, value);
+    }
+    String suffix = APPEND_SUFFIXES.get(workload);
+    if (suffix != null) {
+      String text = workload + " " + workload + " " + suffix.replace("#", Integer.toString(random.nextInt()));
+      return TestConnection.createRequest(Arrays.stream(text.split(" ")).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new));
     }
     return workload.equals("set") || (workload.equals("mixed") && random.nextInt(5) == 0)
         ? TestConnection.createRequest(SET, key, value)
