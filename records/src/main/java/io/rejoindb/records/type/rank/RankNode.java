@@ -26,6 +26,7 @@ final class RankNode {
   private static final int MIN_SPLIT_ENTRY_COUNT = 8;
 
   private static final int CHILD_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int EXPECTED_ENTRY_COUNT = 64;
 
   private final byte[] row;
 
@@ -33,20 +34,28 @@ final class RankNode {
   private final int[] offsets;
 
   private final int entryCount;
+  private final int keyCount;
 
   RankNode(byte[] row) {
     this.row = row;
     int fixedBytes = Short.BYTES + (isLeaf() ? 0 : CHILD_BYTES);
+    int[] found = new int[EXPECTED_ENTRY_COUNT];
     int count = 0;
-    for (int offset = 1; offset < row.length; count++) {
-      offset += fixedBytes + getKeyLength(offset);
+    for (int offset = 1; offset < row.length; offset += fixedBytes + getKeyLength(offset)) {
+      found[count++] = offset;
+      found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
     }
+    found[count] = row.length;
+    offsets = found;
     entryCount = count;
-    offsets = new int[count + 1];
-    offsets[0] = 1;
-    for (int index = 0; index < count; index++) {
-      offsets[index + 1] = offsets[index] + fixedBytes + getKeyLength(offsets[index]);
-    }
+    keyCount = countKeysBefore(count);
+  }
+
+  private RankNode(byte[] row, int[] offsets, int entryCount, int keyCount) {
+    this.row = row;
+    this.offsets = offsets;
+    this.entryCount = entryCount;
+    this.keyCount = keyCount;
   }
 
   static RankNode create(int height, List<byte[]> entries) {
@@ -100,18 +109,18 @@ final class RankNode {
   }
 
   int countKeys() {
-    return countKeysBefore(entryCount);
+    return keyCount;
   }
 
   int countKeysBefore(int endIndex) {
     if (isLeaf()) {
       return endIndex;
     }
-    int keyCount = 0;
+    int earlierCount = 0;
     for (int index = 0; index < endIndex; index++) {
-      keyCount += getKeyCount(index);
+      earlierCount += getKeyCount(index);
     }
-    return keyCount;
+    return earlierCount;
   }
 
   /** Returns the index of {@code key} as {@link Arrays#binarySearch(int[], int)} does. */
@@ -151,6 +160,27 @@ final class RankNode {
     entries.forEach(replaced::put);
     return new RankNode(
         replaced.put(row, offsets[endIndex], row.length - offsets[endIndex]).array());
+  }
+
+  /** Returns this leaf with {@code key} at {@code index}. */
+  RankNode insertLeafKey(int index, byte[] key) {
+    byte[] entry = encodeLeafEntry(key);
+    int start = offsets[index];
+    byte[] edited = Arrays.copyOf(row, row.length + entry.length);
+    System.arraycopy(entry, 0, edited, start, entry.length);
+    System.arraycopy(row, start, edited, start + entry.length, row.length - start);
+    int[] editedOffsets = Arrays.copyOf(offsets, entryCount + 2);
+    for (int later = index; later <= entryCount; later++) {
+      editedOffsets[later + 1] = offsets[later] + entry.length;
+    }
+    return new RankNode(edited, editedOffsets, entryCount + 1, keyCount + 1);
+  }
+
+  /** Returns this node with {@code childKeyCount} keys below the entry at {@code index}. */
+  RankNode withKeyCount(int index, int childKeyCount) {
+    byte[] edited = row.clone();
+    ByteBuffer.wrap(edited).putInt(offsets[index + 1] - Integer.BYTES, childKeyCount);
+    return new RankNode(edited, offsets, entryCount, keyCount - getKeyCount(index) + childKeyCount);
   }
 
   /** Returns a node with the entries of this one, and then those of its {@code next} sibling. */

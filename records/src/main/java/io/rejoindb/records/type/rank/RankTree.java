@@ -177,12 +177,16 @@ public final class RankTree {
       checkInvariant(
           (index < 0) == isInsertion, "the rank tree has the keys of the elements", storedKeys);
       return isInsertion
-          ? node.replaceEntries(-index - 1, -index - 1, List.of(RankNode.encodeLeafEntry(key)))
+          ? node.insertLeafKey(-index - 1, key)
           : node.replaceEntries(index, index + 1, List.of());
     }
     int index = node.findChild(key);
     RankNode child = editNode(readChild(node, index), key, isInsertion);
     if (isInsertion || !child.needsMerge()) {
+      if (!child.needsSplit()) {
+        changeNode(node.getChildId(index), child);
+        return node.withKeyCount(index, child.countKeys());
+      }
       return node.replaceEntries(
           index, index + 1, storeChild(node.getKey(index), node.getChildId(index), child));
     }
