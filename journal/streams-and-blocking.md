@@ -54,8 +54,19 @@ There were 64 clients and values of 100 bytes, and the length of each key was ch
 | `ZADD` | 16 | 49, 39, 42 | 79, 73, 64 | 0.6 |
 | `LPUSH` | 16 | 108, 111, 110 | 88, 65, 95 | 1.2 |
 
-With pipelines, the write executor's one thread has two thirds or more of the leader's Java samples, and the rank tree is over a third of all: each command reads, parses and rewrites its path.
-Keeping a collection's editor open across the commands of one log entry would do that once. It was not tried.
+With pipelines, the write executor's one thread had two thirds or more of the leader's Java samples, and the rank tree over a third of all: each command read, parsed and rewrote its path.
+Two changes followed. `RecordBenchmark` measured them without network or log, on the JVM of a busy machine, in three alternating runs:
+
+| | `LPUSH` | `XADD` | `ZADD` |
+| --- | --- | --- | --- |
+| Before | 139, 150, 130 | 119, 121, 118 | 41, 41, 44 |
+| An edit derives the new node's offsets and count from the old one | 169, 205, 167 | 135, 128, 123 | 42, 48, 51 |
+| Also `ParsedNodes`, which keeps parsed nodes between commands | 196, 231, 267 | 130, 174, 156 | 41, 48, 46 |
+
+Keeping a collection's editor open across the commands of an entry would also save the copies. It was not built, because every command needs a state to roll back to.
+
+`ZADD` with random scores gains little. Each new member is a lookup that misses the cache, so its request also runs on a worker first. Each also logs a leaf and its parent, about 1.5 KB,
+where Valkey logs 60 bytes. Twice Valkey's rate would be over 200 MB/s of log for each member, which only a tree with buffered updates could avoid.
 
 ### Large collections and old queues
 

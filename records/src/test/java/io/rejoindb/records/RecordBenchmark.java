@@ -40,7 +40,8 @@ import java.util.stream.IntStream;
  * Measures the record service alone: entries commit at once, and there is no network or log.
  *
  * <p>Usage: {@code RecordBenchmark DIRECTORY KEY_COUNT WORKLOAD...}, where a workload is {@code
- * set}, {@code once-sequenced}, {@code once-opaque}, {@code get}, {@code mixed}, {@code outbox}, or one that appends to a single key: {@code LPUSH}, {@code ZADD} or {@code XADD}.
+ * set}, {@code once-sequenced}, {@code once-opaque}, {@code get}, {@code mixed}, {@code outbox}, or
+ * one that appends to a single key: {@code LPUSH}, {@code ZADD} or {@code XADD}.
  */
 final class RecordBenchmark implements ServingPort {
   private static final int CONNECTION_COUNT = 8;
@@ -51,7 +52,8 @@ final class RecordBenchmark implements ServingPort {
   private static final byte[] ONCE = "RJ.ONCE".getBytes(UTF_8);
 
   /** The arguments after the key. A random number replaces {@code #}. */
-  private static final Map<String, String> APPEND_SUFFIXES = Map.of("LPUSH", "v".repeat(100), "ZADD", "# member:#", "XADD", "* field " + "v".repeat(100));
+  private static final Map<String, String> APPEND_SUFFIXES =
+      Map.of("LPUSH", "v".repeat(100), "ZADD", "# member:#", "XADD", "* field " + "v".repeat(100));
 
   private final RecordService service =
       new RecordService(
@@ -133,8 +135,10 @@ final class RecordBenchmark implements ServingPort {
     }
     String suffix = APPEND_SUFFIXES.get(workload);
     if (suffix != null) {
-      String text = workload + " " + workload + " " + suffix.replace("#", Integer.toString(random.nextInt()));
-      return TestConnection.createRequest(Arrays.stream(text.split(" ")).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new));
+      String text =
+          workload + " " + workload + " " + suffix.replace("#", Integer.toString(random.nextInt()));
+      return TestConnection.createRequest(
+          Arrays.stream(text.split(" ")).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new));
     }
     return workload.equals("set") || (workload.equals("mixed") && random.nextInt(5) == 0)
         ? TestConnection.createRequest(SET, key, value)

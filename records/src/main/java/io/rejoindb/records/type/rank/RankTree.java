@@ -152,6 +152,7 @@ public final class RankTree {
         deleteRow.accept(keys.forNode(id));
       } else {
         putRow.accept(keys.forNode(id), node.getRow());
+        ParsedNodes.putNode(id, node);
       }
     });
   }
@@ -265,7 +266,7 @@ public final class RankTree {
 
   private RankNode readNode(long id) {
     RowKey key = requireNonNull(storedKeys).forNode(id);
-    return new RankNode(
-        requireNonNull(rows.getValue(key), () -> "rank node " + key + " is missing"));
+    return ParsedNodes.parseNode(
+        id, requireNonNull(rows.getValue(key), () -> "rank node " + key + " is missing"));
   }
 }
