@@ -25,6 +25,7 @@ import io.rejoindb.cli.operations.RollingRestartCommand;
 import io.rejoindb.cli.operations.SafeToStopCommand;
 import io.rejoindb.cli.operations.StatusCommand;
 import io.rejoindb.cli.operations.VerifyCommand;
+import io.rejoindb.cli.operations.VerifyLookupsCommand;
 import io.rejoindb.cli.options.PathArguments;
 import io.rejoindb.cli.setup.ClusterCommand;
 import io.rejoindb.cli.setup.ConfigCommand;
@@ -110,6 +111,7 @@ public final class RootCommand {
           DeclareLostCommand.class,
           ForceRecoverCommand.class,
           VerifyCommand.class,
+          VerifyLookupsCommand.class,
           ChangesCommand.class,
           BackupCommand.class,
           ArchiveCommand.class,

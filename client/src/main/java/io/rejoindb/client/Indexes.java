@@ -26,11 +26,21 @@ public final class Indexes {
   private volatile boolean isClosed;
 
   /** Its engine has connections of its own, which it opens on first use. */
-  private record EngineTransport(IoContext context, RoutingEngine engine)
+  private record EngineTransport(IoContext context, RoutingEngine engine, CatalogCache cache)
       implements SearchTransport {
     @Override
     public void submit(byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener) {
       engine.submitLarge(words, slot, isWrite, listener);
+    }
+
+    @Override
+    public void submitSmallRead(byte[][] words, int slot, Consumer<Reply> listener) {
+      engine.submit(words, slot, false, listener);
+    }
+
+    @Override
+    public CatalogCache getCatalogCache() {
+      return cache;
     }
 
     @Override
@@ -50,9 +60,10 @@ public final class Indexes {
   }
 
   Indexes(List<IoContext> contexts, Consumer<String> blockingCheck) {
+    CatalogCache cache = new CatalogCache();
     transports =
         contexts.stream()
-            .map(context -> new EngineTransport(context, new RoutingEngine(context)))
+            .map(context -> new EngineTransport(context, new RoutingEngine(context), cache))
             .toList();
     this.blockingCheck = blockingCheck;
   }

@@ -159,6 +159,21 @@ public final class SearchRouter {
     List<byte[]> words = new ArrayList<>(arguments);
     words.set(0, Arguments.encode(parseName(arguments.subList(0, 1))));
     SearchRequest request = SearchRequest.parse(words);
+    Runnable searchLocalRows = () -> searchLocalRows(request, words, onFound);
+    if (!namespace.isEmpty()) {
+      searchLocalRows.run();
+      return;
+    }
+    Consumer<SearchPage> onMerged = merged -> onFound.accept(createPage(request, merged));
+    new PartitionedSearch(
+            transport,
+            request,
+            words,
+            new PartitionedSearch.Listener(onMerged, searchLocalRows, onFailure))
+        .start();
+  }
+
+  private void searchLocalRows(SearchRequest request, List<byte[]> words, Consumer<Page> onFound) {
     Runnable onRepeatedMismatch =
         () ->
             onFailure.accept(
@@ -188,6 +203,9 @@ public final class SearchRouter {
             result -> {
               if (result instanceof Reply.Array fields) {
                 indexIds.add(fields.elements().get(0));
+                transport
+                    .getCatalogCache()
+                    .clearIfOutdated(request.indexName(), Replies.toLong(fields.elements().get(0)));
                 merged.addEncodedPage(fields.elements().get(1));
               } else {
                 indexIds.add(Reply.NULL);

@@ -8,6 +8,11 @@ public interface SearchTransport {
   /** Like {@link RoutingEngine#submitLarge}. The listener keeps no reference to the reply. */
   void submit(byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener);
 
+  /** Like {@link #submit}, for a read that should not wait behind slow calls. */
+  void submitSmallRead(byte[][] words, int slot, Consumer<Reply> listener);
+
+  CatalogCache getCatalogCache();
+
   /** See {@link RoutingEngine#findGroupHint}. */
   int findGroupHint(int slot);
 

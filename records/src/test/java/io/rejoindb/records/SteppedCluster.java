@@ -167,6 +167,15 @@ final class SteppedCluster {
     }
 
     @Override
+    public GroupId findSlotOwner(int slot) {
+      return groups.stream()
+          .filter(group -> group.getOwnership().ownsSlot(slot))
+          .findFirst()
+          .orElse(this)
+          .id;
+    }
+
+    @Override
     public UUID drawMoveId() {
       return new UUID(random.nextLong(), random.nextLong());
     }

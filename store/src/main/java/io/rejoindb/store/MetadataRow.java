@@ -21,6 +21,8 @@ public enum MetadataRow {
   /** Only the length of its key distinguishes it from {@link #IMPORT_KEY_COUNT}. */
   TOKEN_WINDOW("k", 0),
   IMPORT_KEY_COUNT("k", 2 * Long.BYTES),
+  LOOKUP_BUILDS("lb", 0),
+  LOOKUP_SWEEP("ls", 0),
   NON_OWNERS("n", 0),
   RETAINED_TOKEN_GENERATIONS("o", 0),
   IMPORT_POSITION("p", 2 * Long.BYTES),

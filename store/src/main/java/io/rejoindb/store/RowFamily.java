@@ -22,6 +22,8 @@ public enum RowFamily {
   RANK_NODE('n'),
   /** The slots that the group owns, and its moves. */
   OWNERSHIP('o'),
+  /** The keys of the records with a value of a partitioned index, in the slot of that value. */
+  LOOKUP('p'),
   /** One row for each key, ordered by slot and key. */
   RECORD('r'),
   /** The replies that {@code RJ.ONCE} remembers. */

@@ -32,6 +32,8 @@ final class IndexSpecs {
             group.addRead("rj.search", -5))) {
       step.addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING, SPANS_GROUP);
     }
+    group.addRead("rj.lookup", -4).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING);
+    group.addRead("rj.match", -6).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING);
     group.addWrite("rj.setcatalog", -4).addFlags(ROUTER_ONLY, NO_MULTI);
     return group.buildSpecs();
   }

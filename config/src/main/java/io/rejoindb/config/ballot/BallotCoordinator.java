@@ -142,11 +142,13 @@ public final class BallotCoordinator {
     switch (phase) {
       case DESCRIBE -> {
         ballot = new SlotBallot(findHighestNumber() + 1, id);
-        startPhase(Phase.LOCK, _ -> new BallotRequest.Lock(ballot, groups, 0));
+        startPhase(Phase.LOCK, _ -> new BallotRequest.Lock(ballot, groups, 0, false));
       }
       case LOCK -> {
         long versionFloor = computeVersionFloor();
-        startPhase(Phase.VERIFY, _ -> new BallotRequest.Lock(ballot, groups, versionFloor));
+        boolean followsLoss = !reports.values().stream().allMatch(GroupReport::isConfirmed);
+        startPhase(
+            Phase.VERIFY, _ -> new BallotRequest.Lock(ballot, groups, versionFloor, followsLoss));
       }
       case VERIFY -> startAssignment();
       case ASSIGN -> finish(requireNonNull(assignment));

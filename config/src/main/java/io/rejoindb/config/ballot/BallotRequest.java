@@ -18,8 +18,13 @@ public sealed interface BallotRequest {
   /** Changes nothing. */
   record Describe() implements BallotRequest {}
 
-  /** Ends the group's moves until an {@link Assign}, unless a later ballot has locked it. */
-  record Lock(SlotBallot ballot, GroupList groups, long versionFloor) implements BallotRequest {
+  /**
+   * Ends the group's moves until an {@link Assign}, unless a later ballot has locked it.
+   *
+   * @param followsLoss whether some group is unconfirmed, and so may have lost writes
+   */
+  record Lock(SlotBallot ballot, GroupList groups, long versionFloor, boolean followsLoss)
+      implements BallotRequest {
     public Lock {
       requireNonNull(ballot, "ballot is missing");
       requireNonNull(groups, "groups is missing");

@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.command;
 
+import io.rejoindb.client.CatalogCache;
 import io.rejoindb.client.SearchRouter;
 import io.rejoindb.client.SearchTransport;
 import io.rejoindb.commands.reply.ReplySizes;
@@ -20,6 +21,7 @@ final class IndexRequest extends ClientRequest {
   private final String namespace;
   private final RespVersion version;
   private final RandomGenerator random;
+  private final CatalogCache catalogCache;
   private long maxReplyBytes;
 
   /** {@code namespace} is the prefix of the connection's keys, or empty. */
@@ -28,13 +30,15 @@ final class IndexRequest extends ClientRequest {
       List<byte[]> arguments,
       String namespace,
       RespVersion version,
-      RandomGenerator random) {
+      RandomGenerator random,
+      CatalogCache catalogCache) {
     super(EXCLUSIVE);
     this.spec = spec;
     this.arguments = arguments;
     this.namespace = namespace;
     this.version = version;
     this.random = random;
+    this.catalogCache = catalogCache;
   }
 
   @Override
@@ -70,9 +74,22 @@ final class IndexRequest extends ClientRequest {
   private final class Transport implements SearchTransport {
     @Override
     public void submit(byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener) {
-      sendCommand(
+      submit(
+          words,
           slot,
           isWrite ? SlotCommand.Kind.UNBATCHED_WRITE : SlotCommand.Kind.UNBATCHED_READ,
+          listener);
+    }
+
+    @Override
+    public void submitSmallRead(byte[][] words, int slot, Consumer<Reply> listener) {
+      submit(words, slot, SlotCommand.Kind.QUICK_READ, listener);
+    }
+
+    private void submit(byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> listener) {
+      sendCommand(
+          slot,
+          kind,
           words,
           reply -> {
             // A merged page is about as large as the largest reply.
@@ -80,6 +97,11 @@ final class IndexRequest extends ClientRequest {
             holdOnly(maxReplyBytes);
             listener.accept(reply);
           });
+    }
+
+    @Override
+    public CatalogCache getCatalogCache() {
+      return catalogCache;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.rejoindb.gateway.command;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.rejoindb.client.CatalogCache;
 import io.rejoindb.commands.namespace.KeyedCommand;
 import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.spec.BlockingCall;
@@ -68,9 +69,11 @@ public final class RequestPlanner {
   }
 
   /** Plans a command with {@link Distribution#INDEXES}, whose reply depends on {@code version}. */
-  public ClientRequest planIndexCommand(CommandSpec spec, byte[][] words, RespVersion version) {
+  public ClientRequest planIndexCommand(
+      CommandSpec spec, byte[][] words, RespVersion version, CatalogCache catalogCache) {
     String prefix = namespace == null ? "" : new String(namespace.addPrefix(new byte[0]), US_ASCII);
-    return new IndexRequest(spec, List.of(words).subList(1, words.length), prefix, version, random);
+    return new IndexRequest(
+        spec, List.of(words).subList(1, words.length), prefix, version, random, catalogCache);
   }
 
   /** Returns {@code call} as the replicas get it. */
@@ -80,7 +83,7 @@ public final class RequestPlanner {
   }
 
   public static ClientRequest planWait(int slot, byte[][] words) {
-    return new SlotRequest(slot, SlotCommand.Kind.WAIT, words, UnaryOperator.identity());
+    return new SlotRequest(slot, SlotCommand.Kind.QUICK_READ, words, UnaryOperator.identity());
   }
 
   /** Checks that {@code MULTI} can queue a command. */

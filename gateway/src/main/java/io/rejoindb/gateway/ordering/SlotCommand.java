@@ -13,8 +13,8 @@ public final class SlotCommand {
   public enum Kind {
     READ(false, true),
     WRITE(true, true),
-    /** {@code RJ.WAIT}, which is quick, but which no batch can run. */
-    WAIT(false, false),
+    /** A read such as {@code RJ.WAIT}, which is quick, but which no batch can run. */
+    QUICK_READ(false, false),
     UNBATCHED_READ(false, false),
     UNBATCHED_WRITE(true, false);
 
@@ -35,7 +35,7 @@ public final class SlotCommand {
     }
 
     public boolean isQuick() {
-      return isBatchable || this == WAIT;
+      return isBatchable || this == QUICK_READ;
     }
   }
 

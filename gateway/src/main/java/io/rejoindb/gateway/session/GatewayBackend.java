@@ -122,7 +122,8 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
       if (!transaction.isOpen()) {
         ClientRequest request =
             spec.getDistribution() == Distribution.INDEXES
-                ? planner.planIndexCommand(spec, words, session.getVersion())
+                ? planner.planIndexCommand(
+                    spec, words, session.getVersion(), engines.getCatalogCache())
                 : planner.planCommand(spec, words);
         Exchange exchange = new PlannedExchange(request, selectUpstream(), null);
         return spec.hasFlag(CommandFlag.BLOCKING)

@@ -1,6 +1,7 @@
 package io.rejoindb.gateway.session;
 
 import io.rejoindb.client.CallHandle;
+import io.rejoindb.client.CatalogCache;
 import io.rejoindb.client.EngineFactory;
 import io.rejoindb.client.EngineHost;
 import io.rejoindb.client.RoutingEngine;
@@ -55,6 +56,7 @@ public final class LoopEngines {
   private final EngineFactory factory;
   private final EngineHost host;
   private final long maxReplyBytes;
+  private final CatalogCache catalogCache = new CatalogCache();
   private final Map<EngineKey, EngineUpstream> upstreams = new HashMap<>();
 
   public LoopEngines(EngineFactory factory, EngineHost host, GatewaySettings settings) {
@@ -69,6 +71,10 @@ public final class LoopEngines {
 
   RoutingEngine getEngine(@Nullable Credential credential, RespVersion version) {
     return ((EngineUpstream) getUpstream(credential, version)).engine;
+  }
+
+  CatalogCache getCatalogCache() {
+    return catalogCache;
   }
 
   RandomGenerator getRandom() {

@@ -13,8 +13,10 @@ import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.lookup.BuildState;
 import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.records.row.RowKeys;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.SlotRanges;
 import io.rejoindb.resp.search.IndexCatalog;
@@ -49,6 +51,7 @@ public final class IndexCommands {
         .addWrite("rj.setcatalog", createHandler(IndexCommands::executeSetCatalog))
         .addRead("rj.indexinfo", createHandler(IndexCommands::executeIndexInfo))
         .addRead("rj.search", createHandler(IndexCommands::executeSearch));
+    LookupCommands.addHandlers(handlers);
     for (CommandSpec spec : CommandSpecs.getAll()) {
       if (spec.getDistribution() == Distribution.INDEXES && spec.isWrite()) {
         handlers.addWrite(spec.getName(), IndexCommands::refuseRouterCommand);
@@ -151,20 +154,30 @@ public final class IndexCommands {
     }
     IndexSearch search = new IndexSearch(keyspace, definition, request);
     if (findBuildPosition(keyspace.getRows(), definition) != null) {
-      throw new CommandException(
-          "INDEXBUILDING index '%s' is not complete yet; FT.INFO shows the progress"
-              .formatted(definition.getName()));
+      throw createBuildingError(definition);
     }
     search.searchSlots(slots);
     return Reply.array(Reply.integer(definition.getId()), search.createPage());
   }
 
+  static CommandException createBuildingError(IndexDefinition definition) {
+    return new CommandException(
+        "INDEXBUILDING index '%s' is not complete yet; FT.INFO shows the progress"
+            .formatted(definition.getName()));
+  }
+
   private static int countBuiltSlots(
       KeyspaceReader keyspace, IndexDefinition definition, BitSet slots) {
     RowKey position = findBuildPosition(keyspace.getRows(), definition);
-    return position == null
-        ? slots.cardinality()
-        : Math.min(slots.get(0, RowKeys.getSlot(position)).cardinality(), slots.cardinality() - 1);
+    BitSet builtSlots =
+        slots.get(0, position == null ? HashSlots.SLOT_COUNT : RowKeys.getSlot(position));
+    boolean isComplete = position == null;
+    if (definition.isPartitioned()) {
+      BuildState lookupState = BuildState.readState(keyspace.getRows(), definition.getId());
+      builtSlots.and(lookupState.builtSlots().toBits());
+      isComplete &= lookupState.isComplete();
+    }
+    return Math.min(builtSlots.cardinality(), slots.cardinality() - (isComplete ? 0 : 1));
   }
 
   /** Returns the first record that the build has not reached, or null if the index is complete. */

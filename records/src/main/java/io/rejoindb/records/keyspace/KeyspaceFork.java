@@ -183,6 +183,7 @@ public final class KeyspaceFork {
     parent.expiryIndex.includeRowsOf(result.expiryIndex);
     parent.getChunks().mergeStagingState(result.getChunks());
     parent.getCreationLog().addCreations(result.getCreationLog());
+    parent.getRemoteRows().addChangesOf(result.getRemoteRows());
     missedKeyCount = metadata.keyCount - baseKeyCount;
     metadata.keyCount =
         result.getKeyCount() + (result.getRecords().hasFlushed ? 0 : missedKeyCount);

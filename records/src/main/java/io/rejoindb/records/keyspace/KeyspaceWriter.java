@@ -52,6 +52,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   private final Deque<Runnable> undoActions = new ArrayDeque<>();
 
   private final CreationLog creationLog = new CreationLog(undoActions::push);
+  private final RemoteRowChanges remoteRows = new RemoteRowChanges(undoActions::push);
   private boolean hasWriteLimit = true;
   private long requestStartBytes;
   private long requestSavepoint;
@@ -160,6 +161,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     requestStartKeyCount = metadata.keyCount;
     requestStartTokenBytes = metadata.tokenGenerationBytes;
     undoActions.clear();
+    remoteRows.beginRequest();
   }
 
   /** Discards all effects of the current request, its tokens too, so that it can run again. */
@@ -253,6 +255,10 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   public ChunkWriter getChunks() {
     return chunks;
+  }
+
+  public RemoteRowChanges getRemoteRows() {
+    return remoteRows;
   }
 
   public CreationLog getCreationLog() {

@@ -40,6 +40,7 @@ public final class SlotRows {
           RowFamily.CHUNKED_FIELD,
           RowFamily.FIELD,
           RowFamily.RANK_NODE,
+          RowFamily.LOOKUP,
           RowFamily.RECORD);
 
   private SlotRows() {}

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Invariants;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.partition.PartitionSession;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.state.LegacyDisputeRows;
 import java.util.function.Consumer;
@@ -21,12 +22,14 @@ import java.util.function.Consumer;
  */
 final class BallotParticipant {
   private final MoveContext context;
+  private final PartitionSession partitions;
   private boolean isCountingKeys;
 
   /** The keys of the whole group, and the change that an assignment makes to their number. */
   private record KeyCounts(long totalCount, long addedCount) {}
 
-  BallotParticipant(MoveContext context) {
+  BallotParticipant(MoveContext context, PartitionSession partitions) {
+    this.partitions = partitions;
     this.context = context;
   }
 
@@ -97,6 +100,9 @@ final class BallotParticipant {
       return;
     }
     keyspace.setOwnership(own.withBallotState(locked), SlotSet.EMPTY);
+    if (lock.followsLoss()) {
+      partitions.discardBuilds();
+    }
     for (SlotMove move : own.moves()) {
       if (move.step() == SlotMove.Step.IMPORTING) {
         Importer.discardImport(keyspace, move.id());

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.records.keyspace.TokenResult;
 import io.rejoindb.records.keyspace.TokenTable;
+import io.rejoindb.records.partition.PartitionCodec;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import io.rejoindb.store.state.OwnershipRows;
@@ -27,7 +28,8 @@ public final class MoveCodec {
     ACQUIRE,
     DISCARD,
     SURVEY,
-    MEASURE_SPACE
+    MEASURE_SPACE,
+    PARTITION
   }
 
   private enum ReplyType {
@@ -35,7 +37,8 @@ public final class MoveCodec {
     IMPORTING,
     REFUSED,
     REPORT,
-    FREE_SPACE
+    FREE_SPACE,
+    PARTITION
   }
 
   private MoveCodec() {}
@@ -70,6 +73,10 @@ public final class MoveCodec {
         writeReport(out, survey.sender());
       }
       case MoveRequest.MeasureSpace _ -> out.writeEnum(RequestType.MEASURE_SPACE);
+      case MoveRequest.Partition partition -> {
+        out.writeEnum(RequestType.PARTITION);
+        PartitionCodec.writeRequest(out, partition.request());
+      }
     }
   }
 
@@ -86,6 +93,7 @@ public final class MoveCodec {
           new MoveRequest.Discard(in.readUuid(), in.readNullable(MoveCodec::readPosition));
       case SURVEY -> new MoveRequest.Survey(readReport(in));
       case MEASURE_SPACE -> new MoveRequest.MeasureSpace();
+      case PARTITION -> new MoveRequest.Partition(PartitionCodec.readRequest(in));
     };
   }
 
@@ -109,6 +117,10 @@ public final class MoveCodec {
         out.writeEnum(ReplyType.REPORT);
         writeReport(out, report);
       }
+      case MoveReply.Partition partition -> {
+        out.writeEnum(ReplyType.PARTITION);
+        PartitionCodec.writeReply(out, partition.reply());
+      }
       case MoveReply.FreeSpace space -> {
         out.writeEnum(ReplyType.FREE_SPACE);
         out.writeString(space.member().value());
@@ -125,6 +137,7 @@ public final class MoveCodec {
               in.readNullable(MoveCodec::readPosition), in.readInt(), in.readLong());
       case REFUSED -> new MoveReply.Refused(in.readString());
       case REPORT -> readReport(in);
+      case PARTITION -> new MoveReply.Partition(PartitionCodec.readReply(in));
       case FREE_SPACE -> new MoveReply.FreeSpace(new MemberName(in.readString()), in.readLong());
     };
   }

@@ -16,6 +16,9 @@ public interface MovePort {
    */
   void sendRequest(GroupId group, MoveRequest request, Consumer<MoveReply> callback);
 
+  /** Returns the presumed owner of {@code slot}. A wrong one only costs time. */
+  GroupId findSlotOwner(int slot);
+
   UUID drawMoveId();
 
   /**

@@ -4,6 +4,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.records.partition.PartitionReply;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a group in an entry that it has committed after the request arrived. */
@@ -27,6 +28,8 @@ public sealed interface MoveReply {
 
   /** The free space of one replica's volume. */
   record FreeSpace(MemberName member, long availableBytes) implements MoveReply {}
+
+  record Partition(PartitionReply reply) implements MoveReply {}
 
   /** The target does not take the slots. */
   record Refused(String reason) implements MoveReply {}

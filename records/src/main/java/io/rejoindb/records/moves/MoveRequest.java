@@ -1,6 +1,7 @@
 package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
+import io.rejoindb.records.partition.PartitionRequest;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ public sealed interface MoveRequest {
 
   /** Asks the source of an import for its ownership. Peer protocol 3 requires {@code sender}. */
   record Survey(MoveReply.Report sender) implements MoveRequest {}
+
+  /** Is no part of a move, but takes the same route. */
+  record Partition(PartitionRequest request) implements MoveRequest {}
 
   /** Asks a replica of the sender's own group for its free space. Its host answers. */
   record MeasureSpace() implements MoveRequest {}

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.partition.PartitionSession;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,7 @@ final class MoveSession {
 
   final MoveContext context;
   final BallotParticipant ballotParticipant;
+  private final PartitionSession partitions;
   private final Map<UUID, Exporter> exporters = new ConcurrentSkipListMap<>();
   private final Map<UUID, Importer> importers = new TreeMap<>();
 
@@ -45,7 +47,8 @@ final class MoveSession {
 
   MoveSession(GroupId group, MovePort port, WriterHandle writer) {
     context = new MoveContext(group, port, writer, this::updateDrivers);
-    ballotParticipant = new BallotParticipant(context);
+    partitions = new PartitionSession(writer, new PartitionLink(context, this::handleRequest));
+    ballotParticipant = new BallotParticipant(context, partitions);
   }
 
   /** Must be called before the session's first entry. */
@@ -53,11 +56,18 @@ final class MoveSession {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
     if (keyspace.startsHistory()) {
       BallotParticipant.startHistory(keyspace, context.writer.getSession().history());
+      // A read of the replaced history's rows could take a partitioned index for complete.
+      context.writer.setRequestsHeld(true);
+      partitions.discardBuilds();
       context.commitStep(
           _ -> true,
           _ ->
               context.writer.runAfterApply(
-                  context.getCommittedIndex(), () -> hasAppliedHistory = true));
+                  context.getCommittedIndex(),
+                  () -> {
+                    hasAppliedHistory = true;
+                    context.writer.setRequestsHeld(false);
+                  }));
     } else {
       hasAppliedHistory = true;
       updateDrivers();
@@ -72,7 +82,8 @@ final class MoveSession {
   }
 
   void handleRequest(MoveRequest request, Consumer<MoveReply> callback) {
-    if (!context.writer.getKeyspace().getOwnership().canMoveSlots()) {
+    if (!context.writer.getKeyspace().getOwnership().canMoveSlots()
+        && !(request instanceof MoveRequest.Partition)) {
       callback.accept(MoveReply.Status.UNAVAILABLE);
       return;
     }
@@ -81,6 +92,9 @@ final class MoveSession {
           context.commitMoveStep(
               keyspace -> Importer.describeImport(keyspace, start.move().id()), callback);
       case MoveRequest.Import start -> ImportSteps.requestImport(context, start, callback);
+      case MoveRequest.Partition partition ->
+          partitions.handleRequest(
+              partition.request(), reply -> callback.accept(new MoveReply.Partition(reply)));
       case MoveRequest.MeasureSpace _ -> callback.accept(MoveReply.Status.UNAVAILABLE);
       case MoveRequest.Copy copy -> {
         Importer importer = importers.get(copy.moveId());

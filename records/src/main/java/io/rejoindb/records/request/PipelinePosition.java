@@ -35,6 +35,11 @@ public final class PipelinePosition {
     return sequence != null;
   }
 
+  /** See {@link RequestSequence#isMultiplexed}. */
+  public boolean isMultiplexed() {
+    return sequence != null && sequence.isMultiplexed();
+  }
+
   /** Returns the error for a write that is behind a refusal, or null. */
   public @Nullable Reply findEarlierRefusal() {
     return isWrite && sequence != null ? sequence.findRefusal(number) : null;

@@ -18,7 +18,7 @@ public final class RequestSequence {
   private final MemoryAccount replyAccount;
   private final long maxReplyBytes;
   private long lastNumber;
-  private boolean isMultiplexed;
+  private volatile boolean isMultiplexed;
   private volatile boolean hasIndependentWrites;
   private volatile Reply laterWriteError = EARLIER_WRITE_ERROR;
   private volatile long firstRefusedNumber = NONE;

@@ -16,6 +16,7 @@ public final class IndexDefinition {
   private final List<String> prefixes;
   private final List<IndexField> fields;
   private final boolean isDropping;
+  private final boolean isPartitioned;
   private final byte[][] encodedPrefixes;
   private final List<byte[]> encodedIdentifiers;
 
@@ -26,6 +27,7 @@ public final class IndexDefinition {
     this.prefixes = List.copyOf(prefixes);
     this.fields = List.copyOf(fields);
     this.isDropping = isDropping;
+    isPartitioned = fields.stream().anyMatch(IndexField::isPartitioned);
     encodedPrefixes =
         prefixes.stream().map(prefix -> prefix.getBytes(UTF_8)).toArray(byte[][]::new);
     encodedIdentifiers = fields.stream().map(field -> field.identifier().getBytes(UTF_8)).toList();
@@ -105,6 +107,11 @@ public final class IndexDefinition {
   /** Returns the bytes of the identifier of a field. The caller must not modify them. */
   public byte[] getIdentifier(int fieldIndex) {
     return encodedIdentifiers.get(fieldIndex);
+  }
+
+  /** Returns whether any field is partitioned. */
+  public boolean isPartitioned() {
+    return isPartitioned;
   }
 
   /** Returns whether the index is still maintained, but no longer answers queries. */

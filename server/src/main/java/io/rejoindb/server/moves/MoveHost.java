@@ -102,6 +102,11 @@ public final class MoveHost implements MovePort {
   }
 
   @Override
+  public GroupId findSlotOwner(int slot) {
+    return topology.getSlotMap().getOwner(slot);
+  }
+
+  @Override
   public UUID drawMoveId() {
     return UUID.randomUUID();
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.run;
 
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
 import io.rejoindb.config.ClusterLayout;
@@ -9,20 +10,25 @@ import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
 import io.rejoindb.simulation.control.MoveOperator;
+import io.rejoindb.simulation.fault.EntryLoss;
 import io.rejoindb.simulation.fault.FaultInjector;
 import io.rejoindb.simulation.fault.FaultMix;
 import io.rejoindb.simulation.gateway.BlockingLoad;
 import io.rejoindb.simulation.gateway.GatewayLoad;
 import io.rejoindb.simulation.gateway.IndexLoad;
+import io.rejoindb.simulation.gateway.LookupLoad;
 import io.rejoindb.simulation.gateway.MessageLoad;
 import io.rejoindb.simulation.gateway.ReplicaNetwork;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.serving.GroupLinks;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** One seed with a gateway in front of groups that change their leaders and move slots. */
 final class GatewayRun {
@@ -42,12 +48,19 @@ final class GatewayRun {
   private final List<FaultInjector> injectors = new ArrayList<>();
 
   GatewayRun(Environment environment, Checkers.Scope scope) {
+    this(environment, scope, _ -> GroupLinks.Settings.RELIABLE);
+  }
+
+  GatewayRun(
+      Environment environment,
+      Checkers.Scope scope,
+      Function<SeededRandom, GroupLinks.Settings> linkSettings) {
     this.environment = environment;
     this.scope = scope;
     random = environment.random().fork();
     plan = RunPlan.draw(random, RunProfile.LEADER_CHANGES);
     ClusterLayout layout = SeededRun.createLayout(random.nextInt(2, 4));
-    links = new GroupLinks(environment, layout, GroupLinks.Settings.RELIABLE);
+    links = new GroupLinks(environment, layout, linkSettings.apply(random));
     network = new ReplicaNetwork(environment, links, plan.workload().serving());
     ballots = new BallotOperator(environment, links);
   }
@@ -97,6 +110,33 @@ final class GatewayRun {
     return Verdict.CONVERGED;
   }
 
+  Verdict executeLookups(boolean losesEntries) {
+    startGroups();
+    LookupLoad load = new LookupLoad(environment, network);
+    runFaults(load::start, load::stop);
+    load.checkFinalState();
+
+    if (losesEntries) {
+      EntryLoss loss = new EntryLoss(random.drawElement(groups));
+      loss.loseEntriesUntilTrigger();
+      load.changeAllRecords();
+      loss.triggerLoss();
+      environment.loop().runFor(MILLISECOND);
+      load.checkStateAfterLoss();
+    }
+    load.requireNoStaleRows(this::countLookupRows);
+    return losesEntries ? Verdict.CONVERGED_AFTER_FORCE : Verdict.CONVERGED;
+  }
+
+  private long countLookupRows() {
+    RowRange range = RowFamily.LOOKUP.getRange();
+    return groups.stream()
+        .flatMap(group -> group.cluster().listServingCores().stream().limit(1))
+        .mapToLong(
+            core -> core.getStorage().getRows().getRows().subMap(range.start(), range.end()).size())
+        .sum();
+  }
+
   private void startGroups() {
     links.listGroups().forEach(this::startGroup);
     requireConvergence();
@@ -116,6 +156,7 @@ final class GatewayRun {
     loadStopper.run();
     operator.stop();
     network.stopFaults();
+    links.stopFaults();
     injectors.forEach(FaultInjector::stop);
     requireConvergence();
     endMoves(operator);

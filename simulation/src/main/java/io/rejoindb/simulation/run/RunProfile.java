@@ -27,6 +27,10 @@ public enum RunProfile {
   /** Like {@link #GATEWAY}, with publishers and subscribers. */
   CHANNELS,
 
+  /**
+   * Like {@link #GATEWAY}, with a partitioned index. Every third seed ends with a loss of writes.
+   */
+  LOOKUPS,
   /** Groups between which slots move, behind a gateway. No seed selects it by itself. */
   GATEWAY,
   /** The same, with clients that block on lists, sorted sets and streams. */

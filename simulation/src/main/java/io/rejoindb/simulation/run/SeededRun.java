@@ -80,6 +80,10 @@ public final class SeededRun {
       return RunResult.capture(
           seed, environment, new GatewayRun(environment, scope)::executeChannels);
     }
+    if (profile == RunProfile.LOOKUPS) {
+      GatewayRun run = new GatewayRun(environment, scope, GroupLinks.Settings::draw);
+      return RunResult.capture(seed, environment, () -> run.executeLookups(seed % 3 == 0));
+    }
     if (profile == RunProfile.GATEWAY) {
       return RunResult.capture(seed, environment, new GatewayRun(environment, scope)::execute);
     }

@@ -168,6 +168,15 @@ public final class GroupLinks implements MovePort {
     return layout.getGroups();
   }
 
+  /** Returns the hint of any process, which may be outdated. */
+  @Override
+  public GroupId findSlotOwner(int slot) {
+    List<ServingHost> hosts = getHosts(random.drawElement(listGroups())).listHosts();
+    return hosts.isEmpty()
+        ? layout.getInitialOwner(slot)
+        : random.drawElement(hosts).findSlotOwner(slot);
+  }
+
   @Override
   public UUID drawMoveId() {
     return new UUID(random.nextLong(), random.nextLong());

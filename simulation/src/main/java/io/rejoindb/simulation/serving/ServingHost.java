@@ -157,6 +157,10 @@ public final class ServingHost implements LocalReplica {
     return requests.findTimeline();
   }
 
+  GroupId findSlotOwner(int slot) {
+    return topology.getSlotMap().getOwner(slot);
+  }
+
   public SlotMover getMover() {
     return mover;
   }

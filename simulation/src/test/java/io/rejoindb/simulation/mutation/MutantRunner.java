@@ -34,6 +34,9 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
   /** In place of a scenario's name: pub/sub through gateways. */
   static final String CHANNELS = "channels";
 
+  /** In place of a scenario's name: a partitioned index behind gateways. */
+  static final String LOOKUPS = "lookups";
+
   /** In place of a scenario's name: a gateway in front of such groups. */
   static final String GATEWAY = "gateway";
 
@@ -68,6 +71,7 @@ public final class MutantRunner implements BiFunction<String, Long, String> {
           case SCRIPTS -> SeededRun.run(seed, RunProfile.SCRIPTS, output, Checkers.Scope.OUTCOMES);
           case CHANNELS ->
               SeededRun.run(seed, RunProfile.CHANNELS, output, Checkers.Scope.OUTCOMES);
+          case LOOKUPS -> SeededRun.run(seed, RunProfile.LOOKUPS, output, Checkers.Scope.OUTCOMES);
           case GATEWAY -> SeededRun.run(seed, RunProfile.GATEWAY, output, Checkers.Scope.OUTCOMES);
           case INDEXES -> SeededRun.run(seed, RunProfile.INDEXES, output, Checkers.Scope.OUTCOMES);
           case BLOCKING ->

@@ -11,8 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the sorted list of all keys of one partition or one large hash. The {@link RowCache} holds
- * such a list like a row, so that a scan is the lookup of the list and then of each key.
+ * Names the sorted list of all keys of one partition, large hash or indexed value. The {@link
+ * RowCache} holds such a list like a row, so that a scan is the lookup of the list and then of each
+ * key.
  *
  * <p>The cached value has each key without the prefix, after a 2-byte length. It is null if the
  * rows are too many or too large to be listed.
@@ -95,9 +96,12 @@ record KeyList(RowKey cacheKey) {
     return cacheKey.bytes().length - 1;
   }
 
-  /** A field's prefix ends with its hash's id, and a record's with its first closing brace. */
+  /**
+   * A field's prefix ends with its hash's id, a lookup row's with its term, and a record's with its
+   * first closing brace.
+   */
   private static int findPrefixLength(byte[] key) {
-    if (key[0] == RowFamily.FIELD.getPrefix()) {
+    if (key[0] == RowFamily.FIELD.getPrefix() || key[0] == RowFamily.LOOKUP.getPrefix()) {
       return key.length < HASH_PREFIX_LENGTH ? 0 : HASH_PREFIX_LENGTH;
     }
     if (key[0] == RowFamily.RECORD.getPrefix()) {

@@ -23,6 +23,8 @@ final class TurnRunner {
   /** A request that misses this often is executed on a worker, which may wait for the disk. */
   private static final int MAX_MISS_COUNT = 4;
 
+  final PermitWaits permitWaits;
+
   private final KeyspaceWriter keyspace;
   private final WriterRows rows;
   private final MeteredRows meter;
@@ -55,6 +57,7 @@ final class TurnRunner {
     this.fetcher = fetcher;
     this.stager = stager;
     longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler, window);
+    permitWaits = new PermitWaits(context, keyspace, scheduler);
     port = context.port();
     maxLoopWorkBytes = context.options().maxLoopWorkBytes();
   }
@@ -87,6 +90,7 @@ final class TurnRunner {
       if (step == Step.EXECUTED) {
         queue.getFirstRequest().reportExecution(port, longWrites.hasOnlyReadSnapshot(queue));
         longWrites.removeRequest(queue);
+        permitWaits.removeRequest(queue);
         proposal.addRequest(queue, queue.removeExecutedRequest(nowNanos));
       }
     } while (step == Step.EXECUTED
@@ -124,6 +128,7 @@ final class TurnRunner {
     }
     fetcher.endFetch(queue);
     stager.cancelWait(queue);
+    permitWaits.removeRequest(queue);
     longWrites.removeRequest(queue);
     return true;
   }
@@ -184,6 +189,9 @@ final class TurnRunner {
       } finally {
         meter.limitWork(MeteredRows.NO_LIMIT);
       }
+    }
+    if (!permitWaits.tryFinishRequest(queue)) {
+      return false;
     }
     stager.endStaging(queue);
     return true;

@@ -72,7 +72,12 @@ public final class WriteExecutor {
   }
 
   public void submitRequests(WriteQueue queue, List<Request> requests) {
-    loop.execute(() -> scheduler.addRequests(queue, requests, loop.getNanos()));
+    loop.execute(() -> {
+      scheduler.addRequests(queue, requests, loop.getNanos());
+      if (builder != null) {
+        builder.turns.permitWaits.lookAhead(queue);
+      }
+    });
   }
 
   /** Makes the next entry change the group's format and settings. */

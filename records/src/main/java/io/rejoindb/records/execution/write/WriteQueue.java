@@ -53,6 +53,11 @@ public final class WriteQueue {
   /** Whether the first request has given its fork up to wait for a permit of unlimited work. */
   boolean hasWaitedForPermit;
 
+  /** The {@link #executedCount} up to which {@link PermitWaits#lookAhead} has covered requests. */
+  long lookaheadEndCount;
+
+  boolean isLookingAhead;
+
   /** The rest of the first batch. It is empty only if there is no later one. */
   private final ArrayDeque<Request> firstBatch = new ArrayDeque<>(2);
 
@@ -120,6 +125,7 @@ public final class WriteQueue {
   void refuseFirstBatch(WriteResult result) {
     refuseRequests(List.copyOf(firstBatch), result);
     firstBatch.clear();
+    lookaheadEndCount = 0;
     advanceToNextRequest();
   }
 

@@ -29,6 +29,7 @@ public final class WriterHandle {
   private final EntryBuilder builder;
   private Runnable closeListener = () -> {};
   private volatile boolean isClosed;
+  private volatile boolean areRequestsHeld;
 
   /** Omits the intermediate states of a task, in one of which a slot may have no owner. */
   private volatile @Nullable SlotOwnership publishedOwnership;
@@ -96,6 +97,22 @@ public final class WriterHandle {
 
   public void setCloseListener(Runnable listener) {
     closeListener = listener;
+  }
+
+  /** Must precede the first request that changes a partitioned index. */
+  public void setRowPermits(RowPermits permits) {
+    builder.turns.permitWaits.setPermits(permits);
+  }
+
+  /**
+   * While that is set, the connections' requests are held, as they are before the writer starts.
+   */
+  public void setRequestsHeld(boolean areHeld) {
+    areRequestsHeld = areHeld;
+  }
+
+  public boolean isShortOfSpace() {
+    return context.port().findSpaceShortage() != null;
   }
 
   public TaskQueue openQueue() {
@@ -178,7 +195,7 @@ public final class WriterHandle {
 
   /** Any thread may call it. */
   @Nullable SlotOwnership findOwnership() {
-    return publishedOwnership;
+    return areRequestsHeld ? null : publishedOwnership;
   }
 
   void close() {

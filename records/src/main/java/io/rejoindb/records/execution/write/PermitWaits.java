@@ -1,0 +1,201 @@
+package io.rejoindb.records.execution.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.records.execution.session.MeteredRows;
+import io.rejoindb.records.execution.session.SessionContext;
+import io.rejoindb.records.execution.session.WorkLimitException;
+import io.rejoindb.records.execution.session.Workers;
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.RemoteRowChanges;
+import io.rejoindb.records.request.Request;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.store.RowKey;
+import io.rejoindb.store.RowReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a request out of the log until it has the {@link RowPermits} for its remote rows. Every
+ * request passes here after its execution, so no command can bypass a partitioned index.
+ */
+final class PermitWaits {
+  /** A router retries the request, and meanwhile its other clients do not wait behind it. */
+  private static final long MULTIPLEXED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int MAX_LOOKAHEAD_COUNT = 512;
+  private static final long MAX_LOOKAHEAD_WORK_BYTES = 2 << 20;
+
+  private static final Reply TIMEOUT_ERROR =
+      Reply.error(
+          "NOTAPPLIED the row of a partitioned index was not stored in time: its group is unavailable, or the indexed value differs in each attempt");
+
+  private final SessionContext context;
+  private final TaskLoop loop;
+  private final KeyspaceWriter keyspace;
+  private final WriteScheduler scheduler;
+
+  /** Ends the wait before the executor would report an overload. */
+  private final long directTimeoutNanos;
+
+  private final Map<WriteQueue, Wait> waits = new HashMap<>();
+  private @Nullable RowPermits permits;
+
+  /** The waits of one request, which may need other rows in each attempt. */
+  private static final class Wait {
+    final long startNanos;
+    List<RowKey> rows = List.of();
+
+    /** Is set while the queue is suspended. */
+    TaskLoop.@Nullable ScheduledTask timer;
+
+    Wait(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  PermitWaits(SessionContext context, KeyspaceWriter keyspace, WriteScheduler scheduler) {
+    this.context = context;
+    this.keyspace = keyspace;
+    this.scheduler = scheduler;
+    loop = context.writerLoop();
+    directTimeoutNanos = context.options().maxQueueDelay().toNanos() * 9 / 10;
+  }
+
+  void setPermits(RowPermits sessionPermits) {
+    permits = sessionPermits;
+  }
+
+  /**
+   * Accepts or refuses the first request of {@code queue}, which has just been executed. Returns
+   * false if it has been rolled back instead, and its queue is resumed later.
+   */
+  boolean tryFinishRequest(WriteQueue queue) {
+    RemoteRowChanges changes = keyspace.getRemoteRows();
+    if (changes.isEmpty()) {
+      return true;
+    }
+    RowPermits.PendingPermit pending = getPermits().requestPermits(changes.getRequiredRows());
+    if (pending == null) {
+      getPermits().recordChanges(changes);
+      return true;
+    }
+
+    long nowNanos = loop.getNanos();
+    Wait wait = waits.computeIfAbsent(queue, _ -> new Wait(nowNanos));
+    wait.rows = List.copyOf(changes.getRequiredRows());
+    keyspace.rollBackRequest();
+    long remainingNanos =
+        queue.getFirstRequest().getPosition().isMultiplexed()
+            ? MULTIPLEXED_TIMEOUT_NANOS
+                - Math.max(nowNanos - wait.startNanos, nowNanos - pending.getRequestNanos())
+            : directTimeoutNanos - (nowNanos - wait.startNanos);
+    if (remainingNanos <= 0) {
+      queue.getFirstRequest().refuseExecution(TIMEOUT_ERROR);
+      return true;
+    }
+
+    wait.timer = loop.scheduleTask(remainingNanos, () -> resumeQueue(queue, wait));
+    awaitPermit(queue, wait, pending);
+    lookAhead(queue);
+    return false;
+  }
+
+  /** Forgets the first request of {@code queue}. If that waits, the queue is not resumed. */
+  void removeRequest(WriteQueue queue) {
+    Wait wait = waits.isEmpty() ? null : waits.remove(queue);
+    if (wait != null) {
+      cancelTimer(wait);
+    }
+  }
+
+  /**
+   * Finds the rows of the requests behind a waiting one by dry runs, and requests their permits.
+   * Without that, a pipeline would advance by one write for each commit of another group.
+   */
+  void lookAhead(WriteQueue queue) {
+    if (waits.isEmpty() || !waits.containsKey(queue) || queue.isLookingAhead) {
+      return;
+    }
+    List<Request> requests = queue.listFirstRequests(MAX_LOOKAHEAD_COUNT);
+    int startIndex = Math.clamp(queue.lookaheadEndCount - queue.executedCount, 1, requests.size());
+    if (startIndex == requests.size()) {
+      return;
+    }
+
+    long firstCount = queue.executedCount + startIndex;
+    List<Consumer<KeyspaceWriter>> dryRuns =
+        requests.stream().skip(startIndex).map(Request::createDryRun).toList();
+    KeyspaceFork fork = keyspace.getForks().createDryRun();
+    queue.isLookingAhead = true;
+    Runnable task =
+        () -> {
+          List<List<RowKey>> rowsByRequest = new ArrayList<>();
+          if (context.tryReadSnapshot(rows -> runDryRuns(fork, rows, dryRuns, rowsByRequest))) {
+            loop.execute(() -> {
+              rowsByRequest.forEach(getPermits()::requestPermits);
+              queue.isLookingAhead = false;
+              queue.lookaheadEndCount = firstCount + rowsByRequest.size();
+              lookAhead(queue);
+            });
+          }
+        };
+    context.workers().executeTask(Workers.Pool.SHORT_READS, task);
+  }
+
+  private static void runDryRuns(
+      KeyspaceFork fork,
+      RowReader snapshot,
+      List<Consumer<KeyspaceWriter>> dryRuns,
+      List<List<RowKey>> rowsByRequest) {
+    try {
+      KeyspaceWriter writer =
+          fork.openWriter(new MeteredRows(snapshot).limitWork(MAX_LOOKAHEAD_WORK_BYTES));
+      for (Consumer<KeyspaceWriter> dryRun : dryRuns) {
+        dryRun.accept(writer);
+        rowsByRequest.add(List.copyOf(writer.getRemoteRows().getRequiredRows()));
+      }
+    } catch (WorkLimitException _) {
+      // This request finds its rows when it is executed.
+      rowsByRequest.add(List.of());
+    }
+  }
+
+  private void awaitPermit(WriteQueue queue, Wait wait, RowPermits.PendingPermit pending) {
+    TaskLoop.ScheduledTask timer = requireNonNull(wait.timer);
+    pending.addListener(() -> {
+      if (timer.equals(wait.timer)) {
+        RowPermits.PendingPermit next = getPermits().requestPermits(wait.rows);
+        if (next == null) {
+          resumeQueue(queue, wait);
+        } else {
+          awaitPermit(queue, wait, next);
+        }
+      }
+    });
+  }
+
+  private void resumeQueue(WriteQueue queue, Wait wait) {
+    cancelTimer(wait);
+    scheduler.resumeInTurn(queue);
+  }
+
+  private static void cancelTimer(Wait wait) {
+    if (wait.timer != null) {
+      wait.timer.cancel();
+      wait.timer = null;
+      wait.rows = List.of();
+    }
+  }
+
+  private RowPermits getPermits() {
+    return requireNonNull(permits, "the session has no link to other groups");
+  }
+}

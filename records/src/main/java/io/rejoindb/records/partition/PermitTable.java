@@ -1,0 +1,149 @@
+package io.rejoindb.records.partition;
+
+import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.records.execution.write.RowPermits;
+import io.rejoindb.records.execution.write.WriterHandle;
+import io.rejoindb.records.keyspace.RemoteRowChanges;
+import io.rejoindb.records.lookup.LookupRows;
+import io.rejoindb.store.RowKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permits of one serving session. Revoking one is always safe: its write requests it again. A
+ * permit outlives a refused request, so that the retry finds it.
+ */
+final class PermitTable implements RowPermits {
+  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_BYTES = 2 * RemoteRowChanges.MAX_REQUIRED_BYTES;
+
+  private final WriterHandle writer;
+  private final RowSender sender;
+
+  /** Oldest first. */
+  private final SequencedMap<RowKey, Permit> permits = new LinkedHashMap<>();
+
+  private long sizeBytes;
+  private boolean isExpiryScheduled;
+
+  private final class Permit implements PendingPermit {
+    /** Of the record's slot. While another group owns that, it may remove the row. */
+    final SlotEpoch slotEpoch;
+
+    final long requestNanos = writer.getNanos();
+    final List<Runnable> listeners = new ArrayList<>(1);
+    boolean isGranted;
+    boolean isRevoked;
+
+    Permit(SlotEpoch slotEpoch) {
+      this.slotEpoch = slotEpoch;
+    }
+
+    @Override
+    public long getRequestNanos() {
+      return requestNanos;
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+      listeners.add(listener);
+    }
+
+    void notifyListeners() {
+      listeners.forEach(writer::execute);
+      listeners.clear();
+    }
+  }
+
+  PermitTable(WriterHandle writer, RowSender sender) {
+    this.writer = writer;
+    this.sender = sender;
+  }
+
+  @Override
+  public @Nullable PendingPermit requestPermits(List<RowKey> rows) {
+    Permit oldestPending = null;
+    for (RowKey row : rows) {
+      SlotEpoch slotEpoch =
+          writer.getKeyspace().getOwnership().getEpoch(LookupRows.getRecordSlot(row));
+      Permit permit = permits.get(row);
+      if (permit == null || !permit.slotEpoch.equals(slotEpoch)) {
+        permit = requestPermit(row, slotEpoch);
+      }
+      if (!permit.isGranted
+          && (oldestPending == null || permit.requestNanos - oldestPending.requestNanos < 0)) {
+        oldestPending = permit;
+      }
+    }
+    // The request of a later row may have evicted it, and then nothing would notify its listeners.
+    return oldestPending != null && oldestPending.isRevoked ? requestPermits(rows) : oldestPending;
+  }
+
+  @Override
+  public void recordChanges(RemoteRowChanges changes) {
+    changes.getRequiredRows().forEach(this::revokePermit);
+    changes.getObsoleteRows().forEach(row -> sender.sendCleanup(RowOperation.createCheck(row)));
+  }
+
+  void revokePermit(RowKey row) {
+    Permit permit = permits.remove(row);
+    if (permit != null) {
+      sizeBytes -= RemoteRowChanges.estimateHeapBytes(row);
+      permit.isRevoked = true;
+      permit.notifyListeners();
+    }
+  }
+
+  void revokeAllPermits() {
+    List.copyOf(permits.keySet()).forEach(this::revokePermit);
+  }
+
+  private Permit requestPermit(RowKey row, SlotEpoch slotEpoch) {
+    revokePermit(row);
+    sizeBytes += RemoteRowChanges.estimateHeapBytes(row);
+    while (sizeBytes > MAX_BYTES) {
+      evictOldestPermit();
+    }
+    Permit permit = new Permit(slotEpoch);
+    permits.put(row, permit);
+    scheduleExpiry();
+
+    sender.sendOperation(
+        new RowOperation(RowOperation.Kind.PUT, row, Stamps.getPutStamp(writer.getKeyspace())),
+        () -> permit.isRevoked,
+        result -> {
+          permit.isGranted = result == RowOperation.Result.DONE;
+          permit.notifyListeners();
+        });
+    return permit;
+  }
+
+  /** No write has used the permit, so its row is probably stale. */
+  private void evictOldestPermit() {
+    RowKey row = permits.sequencedKeySet().getFirst();
+    revokePermit(row);
+    sender.sendCleanup(RowOperation.createCheck(row));
+  }
+
+  private void scheduleExpiry() {
+    if (isExpiryScheduled || permits.isEmpty()) {
+      return;
+    }
+    isExpiryScheduled = true;
+    writer.scheduleTask(
+        LIFETIME_NANOS / 10,
+        () -> {
+          while (!permits.isEmpty()
+              && writer.getNanos() - permits.sequencedValues().getFirst().requestNanos
+                  > LIFETIME_NANOS) {
+            evictOldestPermit();
+          }
+          isExpiryScheduled = false;
+          scheduleExpiry();
+        });
+  }
+}
