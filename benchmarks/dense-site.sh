@@ -1,16 +1,14 @@
 #!/usr/bin/env bash
 # Usage: dense-site.sh OUTPUT_DIRECTORY GROUP_COUNT
-# Runs a whole site on this machine in the dense profile, under a light, checked load. Measures what
-# each replica uses once the leaders have settled, and then kills and restarts every process.
-# Prints a JSON report. The logs stay in OUTPUT_DIRECTORY, which must be new. See journal/figures-many-machines.md.
+# Runs a whole site on this machine with slower timers, under a light, checked load. Measures what each
+# replica uses once the leaders have settled, kills and restarts every process, and then rolls them.
+# Prints a JSON report. The logs stay in OUTPUT_DIRECTORY, which must be new. See docs/scale.md.
 # Environment: MACHINE_COUNT (12), BASE_PORT (12000), SITE_LAUNCHER (this checkout's).
 . "$(dirname "$0")/loopback-site.sh"
 
 group_count=${2:?expected OUTPUT_DIRECTORY GROUP_COUNT}
-readonly THREADS_PER_GROUP=130 MIB_PER_GROUP=290 USAGE_SECONDS=30 SETTLE_SECONDS=30
-export REJOINDB_MEMORY=512MiB
-server_java_options="-XX:-UseG1GC -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -XX:ActiveProcessorCount=2
-  -XX:-AOTReplayTraining -XX:TrimNativeHeapInterval=0 -XX:NewSize=8m -Xms16m -Xmx128m $server_java_options"
+readonly THREADS_PER_GROUP=92 MIB_PER_GROUP=150 USAGE_SECONDS=20 SETTLE_SECONDS=15 ROUND_SECONDS=20
+export REJOINDB_RUNTIME=native
 
 # Usage: require_capacity RESOURCE AVAILABLE_AMOUNT AMOUNT_PER_GROUP
 require_capacity() {
@@ -58,16 +56,15 @@ initial_spread=$(get_spread)
 wait_until_settled
 initial_move_count=$(count_moves)
 
-usage_time=$((EPOCHSECONDS + 30))
+usage_time=$((EPOCHSECONDS + 10))
 start_load steady $usage_time $((USAGE_SECONDS + 5))
-run_on_all usage --duration 1 # A process's first metrics request loads classes.
 run_on_all usage --at $usage_time --duration $USAGE_SECONDS
 wait $!
 summarize usage logs/*.usage >"$group_count.json"
 
 get_status >before.json
 kill_time=$((EPOCHSECONDS + 10))
-start_load restart $kill_time $((20 + group_count / 4))
+start_load restart $kill_time $((15 + group_count / 20))
 sleep $((kill_time + 2 - EPOCHSECONDS))
 run_on_all kill
 start_time=$EPOCHREALTIME
@@ -77,11 +74,20 @@ wait_until_healthy
 wait_until_settled
 get_status >after.json
 summarize recovery before.json after.json restart.json --at "$start_time" >recovery.json
+restart_move_count=$(($(count_moves) - initial_move_count))
+
+roll_time=$((EPOCHSECONDS + 10))
+start_load roll $roll_time $((6 * ROUND_SECONDS))
+run_on_all rolling-restart --at $roll_time --round-interval $ROUND_SECONDS
+wait $!
+wait_until_healthy
+summarize actions logs/actions.log --at $roll_time >actions.json
 
 jq --slurp --compact-output "{
   group_count: $group_count,
   init: {seconds: $init_seconds, leader_counts: $initial_spread, move_count: $initial_move_count},
   usage: .[0] | {process_count, process_cores, replica: .replica | map_values(.mean)},
   steady: .[1] | {write_p99_ms, read_p99_ms, failed_request_count, violation_count},
-  restart: (.[2] + {violation_count: .[3].violation_count, move_count: $(($(count_moves) - initial_move_count))})
-}" "$group_count.json" steady.json recovery.json restart.json
+  restart: (.[2] + {violation_count: .[3].violation_count, move_count: $restart_move_count}),
+  roll: (.[4] + (.[5] | {write_p99_ms, worst_group_write_p99_ms, failed_request_count, violation_count}))
+}" "$group_count.json" steady.json recovery.json restart.json actions.json roll.json

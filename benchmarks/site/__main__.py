@@ -7,6 +7,7 @@ from pathlib import Path
 
 import data
 import events
+import hook
 import usage
 from machine import Machine
 
@@ -17,6 +18,7 @@ COMMANDS = {
     "rejoin-empty": events.rejoin_empty,
     "pause": events.pause_processes,
     "kill": events.kill_processes,
+    "hook": hook.run_action,
     "load-data": data.load_data,
     "check-data": data.check_data,
     "usage": usage.print_usage,
@@ -42,11 +44,13 @@ def parse_options():
     add("--at", type=float, default=time.time(), help="when to begin, in seconds since the epoch")
     add("--seed", type=int, default=0, help="selects the lost machines and the damaged and killed processes")
     add("--damaged-share", type=float, default=0, help="of volumes that come back empty or rolled back")
-    add("--lost-share", type=float, default=0, help="start: of machines that stay down")
+    add("--lost-share", type=float, default=0, help="start, hook: of machines that stay down")
+    add("--machines", type=Path, help="hook: the file of HOST ZONE lines")
     add("--ordered", action="store_true", help="start: wait for the previous member's start-up probe")
     add("--new-addresses", type=Path, help="start: listen at the addresses in this file")
     add("--address-delay", type=float, default=10, help="start: seconds until they are published")
     add("--killed-share", type=float, default=0, help="rolling-restart: of processes that get SIGKILL")
+    add("--zombie-share", type=float, default=0, help="rolling-restart: of replicas that are paused instead of stopped")
     add("--round-interval", type=float, default=45, help="rolling-restart: seconds for each member of a group")
     add("--random-order", action="store_true", help="rolling-restart: of each group's members, drawn from --seed")
     add("--data-mib", type=int, default=0, help="load-data, check-data: the size of each group's data")

@@ -1,12 +1,19 @@
 """One machine's share of each site-wide event. Machines agree through clocks, the seed and HTTP probes."""
 
-import os
 import re
 import shutil
 import signal
 import time
 
-from machine import RESTART_POLL_INTERVAL_SECONDS, draw_fraction, parse_name, read_addresses, run_for_each, sleep_until
+from machine import (
+    PORTS_PER_PROCESS,
+    RESTART_POLL_INTERVAL_SECONDS,
+    draw_fraction,
+    parse_name,
+    read_addresses,
+    run_for_each,
+    sleep_until,
+)
 
 # The end of a round is left free, so that its last restart is over before the next round begins.
 ACTIVE_SHARE_OF_ROUND = 0.8
@@ -20,6 +27,23 @@ def is_damaged(name, options):
     return group is not None and 0 <= draw_fraction(options.seed, "damage", group) - index * share < share
 
 
+def is_lost(host, options):
+    return draw_fraction(options.seed, "lost", host) < options.lost_share
+
+
+def plan_zombie_replacements(machine, options):
+    """Returns the new address of each replica that leaves a zombie at its old one."""
+    ports = [port for _, port in machine.addresses.values()]
+    port_offset = max(ports) - min(ports) + PORTS_PER_PROCESS
+    return {
+        name: (host, port + port_offset)
+        for name, (host, port) in machine.addresses.items()
+        if parse_name(name)[1] is not None
+        and not is_damaged(name, options)
+        and draw_fraction(options.seed, "zombie", name) < options.zombie_share
+    }
+
+
 def save_volumes(machine, options):
     """Saves half of the volumes that this seed damages. The other half come back empty."""
     for name in machine.list_names():
@@ -31,7 +55,7 @@ def power_on(machine, options):
     if options.new_addresses:
         machine.addresses = read_addresses(options.new_addresses)
     names = [name for name in options.names or machine.list_names() if not machine.find_process_id(name)]
-    if draw_fraction(options.seed, "lost", machine.host) < options.lost_share and names:
+    if is_lost(machine.host, options) and names:
         machine.log_action("stay down")
         names = []
     for name in names:
@@ -48,9 +72,7 @@ def power_on(machine, options):
     run_for_each(names, start_in_order)
     if options.new_addresses:
         sleep_until(options.at + options.address_delay)
-        staged_file = shutil.copy(options.new_addresses, f"{machine.address_file}.{machine.host}")
-        os.replace(staged_file, machine.address_file)
-        machine.log_action("publish addresses")
+        machine.publish_addresses()
 
 
 def restart_in_rounds(machine, options):
@@ -59,6 +81,9 @@ def restart_in_rounds(machine, options):
     The safe-to-stop probe reserves nothing, so a process also waits for those that precede it in its groups.
     """
     processes = {name: parse_name(name) for name in machine.addresses}
+    new_addresses = plan_zombie_replacements(machine, options)
+    # Another machine's replica is probed only after its restart.
+    machine.addresses |= {name: address for name, address in new_addresses.items() if address[0] != machine.host}
     group_size = 1 + max(index for _, group, index in processes.values() if group is not None)
 
     def find_round(group, index):
@@ -87,6 +112,11 @@ def restart_in_rounds(machine, options):
         round_number, predecessors = plan_restart(name)
         sleep_until(options.at + round_number * options.round_interval)
         machine.wait_until_safe_to_stop(name, predecessors, options.at)
+        if name in new_addresses:
+            with machine.leave_zombie(name):
+                machine.addresses[name] = new_addresses[name]
+                wait_until_rejoined(machine, name)
+            return
         is_killed = draw_fraction(options.seed, "kill", name) < options.killed_share
         machine.stop_process(name, signal.SIGKILL if is_killed else signal.SIGTERM)
         if is_damaged(name, options):
@@ -94,6 +124,9 @@ def restart_in_rounds(machine, options):
         wait_until_rejoined(machine, name)
 
     run_for_each(machine.list_names(), restart_member)
+    if new_addresses:
+        sleep_until(options.at + group_size * options.round_interval)
+        machine.publish_addresses()
 
 
 def fetch_groups(machine, name):
@@ -106,7 +139,7 @@ def rejoin_empty(machine, options):
     for name in set(options.names) & set(machine.list_names()):
         sleep_until(options.at)
         machine.stop_process(name, signal.SIGTERM)
-        shutil.rmtree(machine.volume_directory / name)
+        shutil.rmtree(machine.get_volume(name))
         machine.log_action(f"wipe {name}")
         wait_until_rejoined(machine, name)
 

@@ -18,9 +18,11 @@ from http.client import HTTPException
 from pathlib import Path
 
 HTTP_PORT_OFFSET = 2
+PORTS_PER_PROCESS = 3
 PROBE_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 600
 RESTART_POLL_INTERVAL_SECONDS = 1
+SIGSTOP_SECONDS = 0.1  # The signal is asynchronous.
 START_TIME = re.compile(r"^rejoindb_process_start_time_seconds\S* (\S+)$", re.MULTILINE)
 
 
@@ -79,11 +81,23 @@ class Machine:
         with open(self.state_directory / "actions.log", "a") as log:
             print(f"{time.time():.3f} {action}", file=log)
 
+    def publish_addresses(self):
+        """Replaces the address file atomically, also if several hosts share it."""
+        staged_file = Path(f"{self.address_file}.{self.host}")
+        staged_file.write_text("".join(f"{name} {host}:{port}\n" for name, (host, port) in self.addresses.items()))
+        staged_file.replace(self.address_file)
+        self.log_action("publish addresses")
+
     def create_command(self, name):
         kind = "witness" if parse_name(name)[1] is None else "replica"
         host, port = self.addresses[name]
         command = [self.launcher, kind, "--config", self.config_file, "--name", name]
-        return command + ["--volume", self.volume_directory / name, "--listen", f"{host}:{port}"]
+        return command + ["--volume", self.get_volume(name), "--listen", f"{host}:{port}"]
+
+    def get_volume(self, name):
+        """The volume is NAME, unless the symbolic link NAME.attached points to another."""
+        link = self.volume_directory / f"{name}.attached"
+        return self.volume_directory / (link.readlink() if link.is_symlink() else name)
 
     def get_log_file(self, name):
         return self.state_directory / f"{name}.log"
@@ -113,13 +127,32 @@ class Machine:
         process_id = self.find_process_id(name)
         if process_id is not None:
             self.log_action(f"{signal.Signals(signal_number).name} {name}")
-            descriptor = os.pidfd_open(process_id)
-            signal.pidfd_send_signal(descriptor, signal_number)
-            timeout = None if signal_number == signal.SIGKILL else self.compute_timeout()
-            has_exited = select.select([descriptor], [], [], timeout)[0]
-            os.close(descriptor)
-            if not has_exited:
-                raise TimeoutError(f"{name} has not exited after {timeout:.0f} s")
+            self.signal_and_wait(name, process_id, signal_number)
+
+    def signal_and_wait(self, name, process_id, signal_number):
+        descriptor = os.pidfd_open(process_id)
+        signal.pidfd_send_signal(descriptor, signal_number)
+        timeout = None if signal_number == signal.SIGKILL else self.compute_timeout()
+        has_exited = select.select([descriptor], [], [], timeout)[0]
+        os.close(descriptor)
+        if not has_exited:
+            raise TimeoutError(f"{name} has not exited after {timeout:.0f} s")
+
+    @contextmanager
+    def leave_zombie(self, name):
+        """Pauses the process and attaches a clone of its volume. Afterwards it resumes, and must exit by itself."""
+        process_id, volume = self.find_process_id(name), self.get_volume(name)
+        self.log_action(f"SIGSTOP {name}")
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(SIGSTOP_SECONDS)
+        clone = shutil.copytree(volume, self.volume_directory / f"{name}.{process_id}")
+        link = self.volume_directory / f"{name}.attached"
+        link.unlink(missing_ok=True)
+        link.symlink_to(clone.name)
+        yield
+        self.signal_and_wait(f"the zombie of {name}", process_id, signal.SIGCONT)
+        self.log_action(f"zombie-exit {name}")
+        shutil.rmtree(volume)
 
     @contextmanager
     def pause_processes(self, names):
@@ -137,15 +170,15 @@ class Machine:
         if self.find_process_id(name) is not None:
             shutil.rmtree(self.get_saved_volume(name), ignore_errors=True)
             with self.pause_processes([name]):
-                time.sleep(0.1)  # SIGSTOP is asynchronous.
-                shutil.copytree(self.volume_directory / name, self.get_saved_volume(name))
+                time.sleep(SIGSTOP_SECONDS)
+                shutil.copytree(self.get_volume(name), self.get_saved_volume(name))
 
     def get_saved_volume(self, name):
         return self.state_directory / f"{name}.saved"
 
     def damage_volume(self, name):
         """Rolls the volume back to its saved copy if there is one, and otherwise empties it."""
-        volume = self.volume_directory / name
+        volume = self.get_volume(name)
         shutil.rmtree(volume, ignore_errors=True)
         if self.get_saved_volume(name).exists():
             shutil.move(self.get_saved_volume(name), volume)
@@ -188,6 +221,7 @@ class Machine:
         def wait_until_restarted(other):
             self.wait_for_page(other, "/metrics", RESTART_POLL_INTERVAL_SECONDS, is_restarted)
             self.wait_for_probe(other, "ready", RESTART_POLL_INTERVAL_SECONDS)
+            self.log_action(f"seen-ready {other}")
 
         run_for_each(predecessors, wait_until_restarted)
         self.wait_for_probe(name, "safe-to-stop", RESTART_POLL_INTERVAL_SECONDS)

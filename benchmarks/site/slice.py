@@ -11,7 +11,7 @@ from slice_report import print_report
 from slice_run import execute_runs
 from systems import PEERS, STOCK_CLIENTS
 
-VARIANTS = {"steady", "kill", "random", "orders", "tls", "half", "data", *STOCK_CLIENTS}
+VARIANTS = {"steady", "kill", "random", "orders", "tls", "half", "data", "one-client", *STOCK_CLIENTS}
 
 
 class Run(NamedTuple):
@@ -24,8 +24,8 @@ def parse_run(text):
     system, *variants = text.split("+")
     if not system or not VARIANTS.issuperset(variants):
         raise argparse.ArgumentTypeError(f"expected SYSTEM[+VARIANT]... with {sorted(VARIANTS)}, but got {text}")
-    if "steady" in variants and {"kill", "random"} & set(variants):
-        raise argparse.ArgumentTypeError(f"{text}: steady excludes kill and random")
+    if {"steady", "one-client"} & set(variants) and {"kill", "random"} & set(variants):
+        raise argparse.ArgumentTypeError(f"{text}: steady and one-client exclude kill and random")
     for client in STOCK_CLIENTS & set(variants):
         # After SIGKILL these libraries resend writes, which the checker would report.
         if excluded := ({"kill", "orders", "tls", *STOCK_CLIENTS} - {client}) & set(variants):

@@ -16,7 +16,6 @@ from summarize import describe_values
 SIGNALS = ("SIGTERM", "SIGKILL")
 # `rejoindb merge --event` looks 1 s to either side.
 WINDOW_SECONDS = 2
-READY_LAG_SECONDS = 0.5
 CONTROL_DISTANCE_SECONDS = 5
 REPLICA_FIELDS = ["cores", "memory_mib", "socket_count", "thread_count"]
 
@@ -82,13 +81,12 @@ def list_control_windows(changes, group_count, start_time, end_time):
 
 def list_overlapping_restarts(actions):
     stopped_names, errors = defaultdict(set), []
-    # A "ready" line is dated by a poll of its own machine, so the next member may have seen it earlier.
-    for _, action, name in sorted(actions, key=lambda row: row[0] - (READY_LAG_SECONDS if row[1] == "ready" else 0)):
+    for _, action, name in actions:
         names = stopped_names[parse_name(name)[1]]
         if action in SIGNALS and parse_name(name)[1] is not None:
             errors += [f"{name} was stopped before {other} was ready" for other in names]
             names.add(name)
-        elif action == "ready":
+        elif action in ("ready", "seen-ready"):  # By its own machine's poll, or by that of the next member
             names.discard(name)
     return errors
 
@@ -155,7 +153,9 @@ def summarize_run(options, label, files):
     replicas = [replica for result in results for replica in result.get("replicas", [])]
     faults = read_faults(options.faults, options.servers) if options.faults else []
     faults = [fault for fault in faults if start_time <= fault.start_time < end_time]
-    names_by_host = {result["host"]: {name for *_, name in result.get("actions", [])} for result in results}
+    names_by_host = {
+        result["host"]: {name for _, action, name in result.get("actions", []) if action == "start"} for result in results
+    }
     windows_by_kind = {"all": changes, "control": controls}
     for change in changes:
         windows_by_kind.setdefault(change["cause"], []).append(change)

@@ -144,13 +144,14 @@ class HostRun:
         return schedule.wait_for_step(stop_time + CLEAN_UP_SECONDS)
 
     def restart_members(self):
-        if "steady" not in self.run.variants:
+        if not {"steady", "one-client"} & self.run.variants:
             roll = SimpleNamespace(
                 at=self.start_time,
                 seed=self.seed,
                 round_interval=self.options.roll / self.options.group_size,
                 killed_share=1 if "kill" in self.run.variants else 0,
                 damaged_share=0,
+                zombie_share=0,
                 random_order="random" in self.run.variants,
             )
             restart_in_rounds(self.machine, roll)
@@ -187,11 +188,16 @@ class HostRun:
         options, generator_count = self.options, len(self.options.generators)
         index = options.generators.index(self.host)
         load_factor = options.groups / generator_count * (0.5 if "half" in self.run.variants else 1)
-        settings = {
+        pacing = {
             "clients": len(range(index, options.clients, generator_count)),
-            "distribution": options.distribution,
             "writes-per-second": round(WRITES_PER_SECOND_PER_GROUP * load_factor),
             "reads-per-second": round(READS_PER_SECOND_PER_GROUP * load_factor),
+        }
+        if "one-client" in self.run.variants:
+            pacing = {"only-group": index, "concurrency": 1, "read-share": 0, **self.machine.ONE_CLIENT_SETTINGS}
+        settings = {
+            **pacing,
+            "distribution": options.distribution,
             "start-at": format_time(self.start_time),
             "duration": f"{options.roll + options.settle}s",
             "measurements": self.output_directory / f"{self.host}.measurements",
@@ -240,6 +246,8 @@ def check_runs(options):
             raise SystemExit(f"{run.name}: the bundle has no system {run.system}")
         if run.system in PEERS and (variants := {"orders", *STOCK_CLIENTS} & run.variants):
             raise SystemExit(f"{run.name}: only RejoinDB runs {sorted(variants)}")
+        if "one-client" in run.variants and len(options.generators) > options.groups:
+            raise SystemExit(f"{run.name}: needs a group for each of the {len(options.generators)} generators")
         if STOCK_CLIENTS & run.variants and not (options.bundle / "drivers").is_dir():
             raise SystemExit(f"{run.name}: the bundle was prepared with --no-peers")
         if run.system in PEERS and options.host not in options.generators and not PEERS[run.system].is_installed():

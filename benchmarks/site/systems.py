@@ -23,6 +23,7 @@ class SliceMachine(Machine):
     """One machine's processes of one system. options.bundle is what `slice.py prepare` wrote."""
 
     ELECTION_MESSAGE: str
+    ONE_CLIENT_SETTINGS = {}
 
     def __init__(self, options):
         super().__init__(options)
@@ -113,6 +114,7 @@ class EtcdMachine(PeerMachine):
     PROGRAM = "etcd"
     ELECTION_MESSAGE = "became leader at term"
     READY_MESSAGE = "ready to serve client requests"
+    ONE_CLIENT_SETTINGS = {"leader-only": "true"}
 
     def create_command(self, name):
         scheme = "https" if self.ca_file else "http"

@@ -70,7 +70,7 @@ def print_usage(machine, options):
     time.sleep(options.duration)
     cores = (read_cpu_seconds()[0] - start_busy_seconds) / (time.monotonic() - start_time)
     after = {name: read_process(machine, name) for name in before if before[name]}
-    files = (file for name in before for file in (machine.volume_directory / name).rglob("*"))
+    files = (file for name in before for file in machine.get_volume(name).rglob("*"))
     usage = {
         "host": machine.host,
         "core_count": os.cpu_count(),

@@ -10,6 +10,7 @@ import io.rejoindb.acceptance.fixture.LoadReports;
 import io.rejoindb.client.Command;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,11 +94,30 @@ class BenchCommandTest {
     assertThat(result.output()).contains("stale_read", "Clock skew allowed");
   }
 
+  @Test
+  void sendsLoadThroughGateway() throws Exception {
+    LocalCluster cluster =
+        clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Map.of()));
+    ServerProcess gateway = cluster.startGateway();
+    Object[] options = {
+      "--config", cluster.getConfig().getFile(), "--gateway", gateway.getAddress()
+    };
+
+    LoadReports.assertCompleteWithoutViolation(runBench("--timeout 60s", options));
+
+    gateway.kill();
+    Cli.Result result =
+        Cli.run(Stream.concat(Stream.of("bench"), Arrays.stream(options)).toArray());
+    assertThat(result.errorOutput())
+        .contains("the gateway " + gateway.getAddress() + " does not serve");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "bench --value-size 3B, the value size must be from 20",
     "bench --concurrency 8 --reads-per-second 5, cannot be combined",
     "bench --no-check, needs --history",
+    "bench --gateway 127.0.0.1:1, needs --config",
     "bench --clients 0, must be positive",
     "merge --clock-offsets 1 a b, expected 2",
     "check no-such-history, no such file"

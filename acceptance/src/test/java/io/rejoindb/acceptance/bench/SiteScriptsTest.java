@@ -69,7 +69,7 @@ class SiteScriptsTest {
   private void verifyRollingRestart() throws Exception {
     assertActions(
         "rolling-restart --round-interval 0 --killed-share 0.3" + DAMAGE_OPTIONS,
-        "{SIGTERM: 4, SIGKILL: 2, roll-back: 1, start: 6, ready: 6}");
+        "{SIGTERM: 4, SIGKILL: 2, roll-back: 1, start: 6, ready: 6, seen-ready: 5}");
 
     assertThat(Files.readAllLines(getActionLog()))
         .map(line -> line.split(" ", -1))

@@ -112,7 +112,9 @@ class SliceScriptTest {
     Path resultFile = runDirectory.resolve("127.0.0.1.json");
     JsonObject result = JsonParser.parseString(Files.readString(resultFile)).getAsJsonObject();
     result.add(
-        "actions", JsonParser.parseString("[[1, SIGTERM, orders-0-0], [2, SIGKILL, orders-0-1]]"));
+        "actions",
+        JsonParser.parseString(
+            "[[1, SIGTERM, orders-0-0], [2, SIGKILL, orders-0-1], [2.1, ready, orders-0-0]]"));
     Files.writeString(resultFile, result.toString());
 
     assertThat(runScript(1, "report", outputDirectory))

@@ -63,6 +63,11 @@ final class PeerLoadCommand implements Callable<Integer> {
   Duration attemptTimeout = EtcdClient.DEFAULT_ATTEMPT_TIMEOUT;
 
   @Option(
+      names = "--leader-only",
+      description = "Send all requests to the etcd member that leads at the start.")
+  boolean isLeaderOnly;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description = "Of a MongoDB client to each member (default: ${DEFAULT-VALUE}).")
@@ -80,9 +85,7 @@ final class PeerLoadCommand implements Callable<Integer> {
       throw new BenchException("load " + peer + " needs --workload key-value");
     }
     return switch (peer) {
-      case ETCD ->
-          runWithGroupClients(
-              benchmark, addresses -> new EtcdClient(addresses, site.findCaFile(), attemptTimeout));
+      case ETCD -> runWithGroupClients(benchmark, this::connectEtcdClient);
       case MONGODB ->
           runWithGroupClients(
               benchmark,
@@ -90,6 +93,17 @@ final class PeerLoadCommand implements Callable<Integer> {
       case LETTUCE -> runWithStockClients(benchmark, StockClients::addLettuceClients);
       case JEDIS -> runWithStockClients(benchmark, StockClients::addJedisClients);
     };
+  }
+
+  private EtcdClient connectEtcdClient(List<Address> addresses) throws IOException {
+    var client = new EtcdClient(addresses, site.findCaFile(), attemptTimeout);
+    if (!isLeaderOnly) {
+      return client;
+    }
+    try (client) {
+      Address leader = addresses.get(client.waitForLeaderIndex());
+      return new EtcdClient(List.of(leader), site.findCaFile(), attemptTimeout);
+    }
   }
 
   private BenchResult runWithStockClients(

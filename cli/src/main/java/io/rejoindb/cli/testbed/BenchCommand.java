@@ -20,6 +20,7 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.LocalOptions;
 import io.rejoindb.testbed.load.ClientSender;
 import io.rejoindb.testbed.load.ClusterClients;
+import io.rejoindb.testbed.load.GatewaySender;
 import io.rejoindb.testbed.load.SenderPool;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,6 +53,12 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "The cluster.toml of a running cluster (default: start a temporary one).")
   @Nullable Path configFile;
+
+  @Option(
+      names = "--gateway",
+      paramLabel = "HOST:PORT",
+      description = "Send the load to this gateway of that cluster, without the Java client.")
+  @Nullable Address gateway;
 
   @Option(
       names = "--groups",
@@ -105,6 +112,9 @@ public final class BenchCommand implements Callable<Integer> {
       throw new ConfigException("--client-threads and --timeout must be positive");
     }
     if (configFile == null) {
+      if (gateway != null) {
+        throw new ConfigException("--gateway needs --config");
+      }
       ClusterLayout layout = layoutOptions.createLayout(groupCount);
       return options.execute(
           "RejoinDB", layout.groupCount(), benchmark -> runOnTemporaryCluster(benchmark, layout));
@@ -126,7 +136,8 @@ public final class BenchCommand implements Callable<Integer> {
         "RejoinDB",
         config.getLayout().groupCount(),
         benchmark -> {
-          try (SenderPool clients = connectClients(config)) {
+          try (SenderPool clients =
+              gateway == null ? connectClients(config) : connectGateway(config, gateway)) {
             return benchmark.runSteady(clients, config.getLayout());
           }
         });
@@ -174,6 +185,17 @@ public final class BenchCommand implements Callable<Integer> {
     for (int index = 0; index < names.size() && !bandwidths.isEmpty(); index++) {
       Address address = cluster.getAddresses().getAddress(names.get(index));
       cluster.getLinks().setBandwidth(address, bandwidths.get(index % bandwidths.size()));
+    }
+  }
+
+  private SenderPool connectGateway(ClusterConfig config, Address address) {
+    try {
+      var sender = new GatewaySender(config, address, timeout);
+      var pool = new SenderPool();
+      pool.addSender(sender, sender::close);
+      return pool;
+    } catch (IOException e) {
+      throw new BenchException("the gateway " + address + " does not serve: " + e.getMessage());
     }
   }
 

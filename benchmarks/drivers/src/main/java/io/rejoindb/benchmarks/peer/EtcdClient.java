@@ -76,6 +76,25 @@ public final class EtcdClient implements GroupClient {
     channels.forEach(ManagedChannel::shutdownNow);
   }
 
+  /** Returns the index of the leader's address. Every member must be running or starting. */
+  public int waitForLeaderIndex() throws IOException {
+    long deadlineNanos = System.nanoTime() + RetryingSender.TIMEOUT.toNanos();
+    for (int index = 0;
+        System.nanoTime() - deadlineNanos < 0;
+        index = (index + 1) % channels.size()) {
+      StatusResponse status =
+          MaintenanceGrpc.newBlockingStub(channels.get(index))
+              .withWaitForReady()
+              .withDeadlineAfter(RetryingSender.TIMEOUT)
+              .status(StatusRequest.getDefaultInstance());
+      if (status.getLeader() == status.getHeader().getMemberId()) {
+        return index;
+      }
+    }
+    throw new IOException(
+        "no etcd member leads after " + RetryingSender.TIMEOUT.toSeconds() + " s");
+  }
+
   StatusResponse queryStatus(int addressIndex) {
     return MaintenanceGrpc.newBlockingStub(channels.get(addressIndex))
         .withDeadlineAfter(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
