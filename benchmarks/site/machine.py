@@ -44,6 +44,16 @@ def draw_fraction(*labels):
     return int.from_bytes(hashlib.sha256(repr(labels).encode()).digest()[:6], "big") / 2**48
 
 
+def copy_durably(source, target):
+    """Without the syncs, a later power loss would damage the volume."""
+    shutil.copytree(source, target)
+    for path in [*target.rglob("*"), target, target.parent]:
+        descriptor = os.open(path, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+    return target
+
+
 def sleep_until(epoch_seconds):
     time.sleep(max(0, epoch_seconds - time.time()))
 
@@ -145,7 +155,7 @@ class Machine:
         self.log_action(f"SIGSTOP {name}")
         os.kill(process_id, signal.SIGSTOP)
         time.sleep(SIGSTOP_SECONDS)
-        clone = shutil.copytree(volume, self.volume_directory / f"{name}.{process_id}")
+        clone = copy_durably(volume, self.volume_directory / f"{name}.{process_id}")
         link = self.volume_directory / f"{name}.attached"
         link.unlink(missing_ok=True)
         link.symlink_to(clone.name)
@@ -181,7 +191,8 @@ class Machine:
         volume = self.get_volume(name)
         shutil.rmtree(volume, ignore_errors=True)
         if self.get_saved_volume(name).exists():
-            shutil.move(self.get_saved_volume(name), volume)
+            copy_durably(self.get_saved_volume(name), volume)
+            shutil.rmtree(self.get_saved_volume(name))
             self.log_action(f"roll-back {name}")
         else:
             self.log_action(f"wipe {name}")

@@ -21,8 +21,11 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,10 @@ public final class GatewaySender implements CommandSender, AutoCloseable {
   private final Duration timeout;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, true);
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
+
+  /** The history and the measurements keep buffers for each thread that reports a result. */
+  private final ExecutorService callbackThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
 
   /**
    * Opens the first connection.
@@ -59,56 +66,58 @@ public final class GatewaySender implements CommandSender, AutoCloseable {
   @Override
   public void sendCommand(byte[][] command, boolean isWrite, Callback callback) {
     Thread.startVirtualThread(() -> {
-      try {
-        if (!connectionPermits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-          callback.onFailure(Outcome.NOT_APPLIED, "no connection to the gateway is free");
-          return;
-        }
-      } catch (InterruptedException e) {
-        throw new IllegalStateException("the thread of a request was interrupted", e);
-      }
-      try {
-        executeCommand(command, callback);
-      } finally {
-        connectionPermits.release();
-      }
+      Consumer<Callback> result = executeWithPermit(command);
+      callbackThread.execute(() -> result.accept(callback));
     });
   }
 
   @Override
   public void close() {
+    callbackThread.close();
     idleConnections.forEach(Connection::close);
   }
 
-  private void executeCommand(byte[][] command, Callback callback) {
-    Connection connection = idleConnections.pollFirst();
+  private Consumer<Callback> executeWithPermit(byte[][] command) {
     try {
-      connection = connection == null ? openConnection() : connection;
-    } catch (IOException e) {
-      callback.onFailure(Outcome.NOT_APPLIED, e.toString());
-      return;
+      if (!connectionPermits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        return createFailure(Outcome.NOT_APPLIED, "no connection to the gateway is free");
+      }
+    } catch (InterruptedException e) {
+      return createFailure(Outcome.NOT_APPLIED, e.toString());
     }
+    try {
+      Connection connection = idleConnections.pollFirst();
+      return executeCommand(connection == null ? openConnection() : connection, command);
+    } catch (IOException e) {
+      return createFailure(Outcome.NOT_APPLIED, e.toString());
+    } finally {
+      connectionPermits.release();
+    }
+  }
+
+  private Consumer<Callback> executeCommand(Connection connection, byte[][] command) {
     Reply reply;
     try {
       reply = connection.executeCommand(command);
     } catch (IOException | RespProtocolException e) {
       connection.close();
-      callback.onFailure(
-          e instanceof IOException ? Outcome.UNKNOWN : Outcome.INVALID_REPLY, e.toString());
-      return;
+      return createFailure(e instanceof IOException ? Outcome.UNKNOWN : Outcome.INVALID_REPLY, e.toString());
     }
-    if (reply instanceof Reply.SimpleError error) {
-      // The gateway closes a connection after a failed write.
-      connection.close();
-      switch (error.code()) {
-        case "NOTAPPLIED" -> callback.onFailure(Outcome.NOT_APPLIED, error.message());
-        case "UNKNOWNOUTCOME" -> callback.onFailure(Outcome.UNKNOWN, error.message());
-        default -> callback.onReply(reply);
-      }
-    } else {
+    if (!(reply instanceof Reply.SimpleError error)) {
       idleConnections.addFirst(connection);
-      callback.onReply(reply);
+      return callback -> callback.onReply(reply);
     }
+    // The gateway closes a connection after a failed write.
+    connection.close();
+    return switch (error.code()) {
+      case "NOTAPPLIED" -> createFailure(Outcome.NOT_APPLIED, error.message());
+      case "UNKNOWNOUTCOME" -> createFailure(Outcome.UNKNOWN, error.message());
+      default -> callback -> callback.onReply(reply);
+    };
+  }
+
+  private static Consumer<Callback> createFailure(Outcome outcome, String reason) {
+    return callback -> callback.onFailure(outcome, reason);
   }
 
   private Connection openConnection() throws IOException {
