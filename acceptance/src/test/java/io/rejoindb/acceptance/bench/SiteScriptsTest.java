@@ -48,6 +48,7 @@ class SiteScriptsTest {
     verifyRollingRestart();
     verifyEmptyRejoin();
     verifyOrderedColdRestart();
+    verifyZombie();
 
     JsonObject check = summarize("checks", runCommand("check-data --data-mib 1"));
     assertThat(check.get("read_back_key_count").getAsInt()).isEqualTo(32);
@@ -93,6 +94,16 @@ class SiteScriptsTest {
 
     assertThat(Files.readString(getActionLog()))
         .containsSubsequence("orders-0-0", "orders-0-1", "orders-0-2", "orders-0-3", "orders-0-4");
+  }
+
+  /** The script waits for the zombie's exit. The replacement has a new address. */
+  private void verifyZombie() throws Exception {
+    Files.delete(getActionLog());
+
+    runCommand("rolling-restart --round-interval 0 --zombie-share 0.6");
+
+    assertThat(Files.readString(getActionLog()))
+        .containsSubsequence("SIGSTOP", "zombie-exit", "publish addresses");
   }
 
   /** Asserts how often {@code commandLine} takes each action, and that every member rejoins. */

@@ -101,7 +101,8 @@ public final class GatewaySender implements CommandSender, AutoCloseable {
       reply = connection.executeCommand(command);
     } catch (IOException | RespProtocolException e) {
       connection.close();
-      return createFailure(e instanceof IOException ? Outcome.UNKNOWN : Outcome.INVALID_REPLY, e.toString());
+      return createFailure(
+          e instanceof IOException ? Outcome.UNKNOWN : Outcome.INVALID_REPLY, e.toString());
     }
     if (!(reply instanceof Reply.SimpleError error)) {
       idleConnections.addFirst(connection);
