@@ -467,7 +467,7 @@ Rows marked † are from 4e782122 to 8fd609cb. These are weaker:
 | `ClientConnection.onClosed` | After two redirections of a slot, it excuses a close if any history of the group, even an abandoned one, ends with that slot. It can hide a needless close, but no wrong reply. | Require the current history, and an acquisition after the redirection. |
 | `missingLogSyncIsDetected` | The new patches are equivalent, and leave only the syncs of opening and preallocation. But since † it removes two syncs, so it no longer shows that the seeds notice the loss of one. | Also require any violation with only the segment's sync removed. |
 | `GossipContactTest`, two cases; `PipelineOrderTest`, the two in which redis-py keeps its connection | They required availability that is no longer promised: a map without any leader, and a valid reply after a refusal. The manual states both changes. | Only the former promises |
-| † The slice report | It misses a real overlap of under 0.5 s, twice the interval of the poll. A member that is ready within 0.5 s of its own stop gives a false alarm. | Log the time at which the next member's probe succeeded. |
+| † The slice report | It missed a real overlap of under 0.5 s, twice the interval of the poll. A member that was ready within 0.5 s of its own stop gave a false alarm. | Done: the next member logs when its probe succeeded, and the allowance is gone. `SliceScriptTest` now expects an overlap of 0.1 s to be reported, and `SiteScriptsTest` counts the new lines. |
 | † `RestoreCompletenessTest` | The cases of claims and of older live clusters went with their code. But no test now expects the archiver's `GAP: slots … have no single owner`, which remains. The import and archiver cases are as strict for the new promises. | A unit test of that state |
 
 The others:
