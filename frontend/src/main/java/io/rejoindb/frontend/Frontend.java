@@ -19,6 +19,7 @@ import io.rejoindb.frontend.command.SlotStatsCommand;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
 import io.rejoindb.frontend.diagnostics.TrafficWindow;
 import io.rejoindb.frontend.routing.TopologyLocator;
+import io.rejoindb.frontend.pipeline.ResendDetector;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.HandoverState;
 import io.rejoindb.frontend.state.LocalReplica;
@@ -81,7 +82,8 @@ public final class Frontend {
             new TopologyReplies(topology),
             new Diagnostics(replica::getTime),
             new HandoverState(new NettyTaskLoop(coreLoop)),
-            messageHub);
+            messageHub,
+            new ResendDetector());
     port =
         new ClientPort(
             context.connections(),

@@ -44,7 +44,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   ReplicaBackend(FrontendContext context, Connection connection) {
     this.context = context;
     this.connection = connection;
-    client = new ClientState(connection, context);
+    client = new ClientState(connection, context, this::hasHeldRequests);
     interpreter = new CommandInterpreter(connection, client, () -> !isIdle());
     pipelineOrder = client.getPipelineOrder();
 
@@ -74,10 +74,12 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public void startExchange(Exchange exchange) {
-
     if (exchange instanceof RecordExchange request) {
       startRequest(request);
-    } else if (exchange.isRefusal()) {
+      return;
+    }
+    pipelineOrder.recordLocalExchange(client.getTransaction().isOpen());
+    if (exchange.isRefusal()) {
       exchange.setSequenceNumber(
           client.getSequence().addRefusal(requireNonNull(exchange.findReply())));
     }
@@ -131,6 +133,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public void onClosed() {
+    pipelineOrder.onClosed();
     client.getSubscriber().reset();
     context.requests().getMessageLog().removeReader(client.getSession().getId());
   }
@@ -285,7 +288,12 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
     exchange.appendToSequence(client.getSequence());
-    router.addExchange(exchange);
+    Reply error = pipelineOrder.recordRequest(exchange);
+    if (error != null) {
+      exchange.setReply(error);
+    } else {
+      router.addExchange(exchange);
+    }
   }
 
   private void resumeHeldRequests() {

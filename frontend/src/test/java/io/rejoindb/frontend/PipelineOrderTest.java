@@ -324,30 +324,35 @@ class PipelineOrderTest extends FrontendTestBase {
     assertAbortedWithoutWrites();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A pipeline that stalls behind each request has the same bytes as repeated calls",
-      withExceptions = AssertionError.class)
-  void redirectedPipelineOfRedisPyGetsNoHoleAfterFourStalls() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3_000})
+  void redirectedPipelineOfRedisPyGetsNoHoleAfterAnyStalls(int valueLength) throws IOException {
+    String write = "SET a " + "x".repeat(valueLength);
     redirectRedisPyWrite();
     acquireAllSlots();
 
-    for (int count = 1; count <= 4; count++) {
-      assertThat(client.call("SET a " + count)).startsWith("-");
+    for (int count = 0; count < 8; count++) {
+      assertThat(listCodes(client.callAll(write, write))).isSubsetOf("-ASK", "-TRYAGAIN");
     }
+    client.send(write);
+
+    assertAbortedWithoutWrites();
   }
 
   @Test
-  void longRedirectedPipelineOfRedisPyGetsNoHoleAfterPauses() throws IOException {
-    String write = "SET a " + "x".repeat(3_000);
+  void redisPyIsNotAbortedWhileItResendsOnAnotherConnection() throws IOException {
     redirectRedisPyWrite();
     acquireAllSlots();
 
-    for (int count = 0; count < 3; count++) {
-      assertThat(listCodes(client.callAll(write, write))).containsOnly("-ASK");
+    try (var otherClient = server.connect()) {
+      otherClient.call(REDIS_PY_HANDSHAKE);
+      for (int count = 1; count <= 20; count++) {
+        assertThat(client.call("INCR a")).startsWith("-ASK");
+        assertThat(otherClient.call("ASKING")).isEqualTo("OK");
+        assertThat(client.call("INCR a")).startsWith("-TRYAGAIN");
+        assertThat(otherClient.call("INCR a")).isEqualTo(String.valueOf(count));
+      }
     }
-
-    assertThat(reconnectAfterClose().call("DBSIZE")).isEqualTo("0");
   }
 
   @ParameterizedTest
@@ -368,17 +373,73 @@ class PipelineOrderTest extends FrontendTestBase {
   void ioredisKeepsItsConnectionAfterARefusal(String version) throws IOException {
     refuseWritesAndBecomeLeader(createIoredisHandshake(version), "INCR b");
 
-    assertThat(client.call("INCR b")).isEqualTo("1");
+    assertThat(listCodes(client.callAll("INCR b", "INCR b")))
+        .containsExactly("-ASK", "-NOTAPPLIED");
+    assertThat(listCodes(client.callAll("ASKING", "INCR b", "INCR b")))
+        .containsExactly("OK", "-NOTAPPLIED", "1");
+  }
+
+  @Test
+  void pipelineOfIoredisGetsNoHoleAfterAnyPauses() throws IOException {
+    refuseWritesAndBecomeLeader(createIoredisHandshake("6.2.0"), "INCR b");
+
+    for (int count = 0; count < 8; count++) {
+      assertThat(client.call("INCR b")).startsWith("-ASK");
+    }
+    client.send("INCR b");
+
+    assertAbortedWithoutWrites();
+  }
+
+  @Test
+  void transactionThatIoredisResendsAfterAskFails() throws IOException {
+    refuseWritesAndBecomeLeader(createIoredisHandshake("6.2.0"), "INCR b");
+    assertThat(client.callAll("MULTI", "INCR b", "EXEC").getLast()).startsWith("-ASK");
+
+    assertThat(listCodes(client.callAll("ASKING", "MULTI", "INCR b", "EXEC", "INCR b")))
+        .containsExactly("OK", "OK", "QUEUED", "-NOTAPPLIED", "1");
+  }
+
+  @Test
+  void askingEndsTheRefusalOfAnIoredisConnectionThatDoesNotPause() throws IOException {
+    refuseWritesAndBecomeLeader(createIoredisHandshake("6.2.0"), "INCR b");
+    assertThat(client.call("INCR b")).startsWith("-ASK");
+
+    assertThat(listCodes(client.callAll("INCR b", "ASKING", "INCR b", "INCR b")))
+        .containsExactly("-ASK", "OK", "-NOTAPPLIED", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET b 2", "GET b"})
+  void pipelineOfIoredisPassesNoRedirectedWriteAfterTheLeadershipReturns(String command)
+      throws Exception {
+    redirectIoredisWriteAndBecomeLeader();
+
+    assertThat(client.call(command)).startsWith("-ASK");
+    assertThat(listCodes(client.callAll("ASKING", command, "ASKING", "GET b", "INCR b")))
+        .startsWith("OK", "-NOTAPPLIED")
+        .endsWith("nil", "1");
+  }
+
+  @Test
+  void changeOfRoleEndsTheRedirectedPipelineOfIoredis() throws Exception {
+    redirectIoredisWriteAndBecomeLeader();
+
+    assertThat(client.callAll("READWRITE", "INCR b")).containsExactly("OK", "1");
   }
 
   @Test
   @ExpectedToFail(
-      value = "a pause within a pipeline of ioredis is taken for its end",
+      value = "The rest of a stalled pipeline has the same bytes as a new call",
       withExceptions = AssertionError.class)
-  void pipelineOfIoredisGetsNoHoleAfterAPause() throws IOException {
-    refuseWritesAndBecomeLeader(createIoredisHandshake("6.2.0"), "INCR b");
+  void pipelineOfIoredisGetsNoHoleIfItsSlotArrivesDuringAPause() throws IOException {
+    startLeader();
+    client.callAll(createIoredisHandshake("6.2.0").toArray(String[]::new));
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    acquireAllSlots();
 
-    assertThat(client.call("INCR b")).startsWith("-");
+    // If the server has not noticed a pause yet, it withholds the first reply until one.
+    assertThat(List.of(client.call("SET a 2"), client.call("SET a 3"))).doesNotContain("OK");
   }
 
   @Test
@@ -482,6 +543,12 @@ class PipelineOrderTest extends FrontendTestBase {
 
   private static List<String> createIoredisHandshake(String version) {
     return List.of("CLIENT SETINFO LIB-NAME ioredis", "CLIENT SETINFO LIB-VER " + version);
+  }
+
+  private void redirectIoredisWriteAndBecomeLeader() throws Exception {
+    List<String> commands = new ArrayList<>(createIoredisHandshake("6.2.0"));
+    commands.add("SET b 1");
+    redirectWriteAndBecomeLeaderAfterPause(commands.toArray(String[]::new));
   }
 
   private void redirectRedisPyWrite() throws IOException {

@@ -242,6 +242,26 @@ class StockClientsTest {
         .isEqualTo("failed, length 2");
   }
 
+  @Test
+  void redisPyKeepsTheOrderOfAPipelineThatStallsWhileItsSlotReturns() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    String seed = getAddresses(cluster).getFirst().toString();
+    var command = ClientLibrary.createPythonCommand("stalled_pipeline.py");
+
+    String result =
+        runAroundChanges(
+            Stream.concat(command, Stream.of(seed)).toList(),
+            List.of(() -> moveSlots(cluster, "3300", 1), () -> moveSlots(cluster, "3300", 0)));
+
+    assertThat(result).isEqualTo("012345 abcdefghijklmnopqrstuvwxyz");
+  }
+
+  @Test
+  void ioredisDoesNotContinueAPipelineThatStallsBehindARefusal() throws Exception {
+    assertThat(runNodeAroundChange(startStableCluster(), "stalled-pipeline.js", () -> null))
+        .isEqualTo("1,ERR,NOTAPPLIED,NOTAPPLIED then 2");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void countersStayExactWhileTheirSlotAndLeadershipReturn(boolean isRedisPy) throws Exception {
@@ -507,19 +527,26 @@ class StockClientsTest {
         Stream.concat(ClientLibrary.createPythonCommand(scriptName), arguments).toList(), change);
   }
 
-  /** Calls {@code change} once the program is ready, and returns the program's next line. */
   private String runAroundChange(List<String> command, Callable<?> change) throws Exception {
+    return runAroundChanges(command, List.of(change));
+  }
+
+  /** Calls each change once the program is ready for it, and returns the program's next line. */
+  private String runAroundChanges(List<String> command, List<Callable<?>> changes)
+      throws Exception {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     clusters.closeLater(process::destroyForcibly);
-    String firstLine = process.inputReader(UTF_8).readLine();
-    if (!"ready".equals(firstLine)) {
-      throw new IOException("expected \"ready\" from " + command + ", got " + firstLine);
-    }
+    for (Callable<?> change : changes) {
+      String line = process.inputReader(UTF_8).readLine();
+      if (!"ready".equals(line)) {
+        throw new IOException("expected \"ready\" from " + command + ", got " + line);
+      }
 
-    change.call();
-    // Until then, a former leader forwards requests.
-    Thread.sleep(1_000);
-    process.outputWriter(UTF_8).append('\n').flush();
+      change.call();
+      // Until then, a former leader forwards requests.
+      Thread.sleep(1_000);
+      process.outputWriter(UTF_8).append('\n').flush();
+    }
     return process.inputReader(UTF_8).readLine();
   }
 

@@ -40,6 +40,7 @@ final class ClusterCommands {
             1,
             (client, _) -> {
               client.startCall();
+              client.getPipelineOrder().recordAsking();
               return Reply.OK;
             }),
         LocalCommand.create("cluster|myid", 2, (client, _) -> executeMyId(client)),
@@ -67,6 +68,7 @@ final class ClusterCommands {
 
   private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
     client.getReadRedirects().setReadOnly(isReadOnly);
+    client.getPipelineOrder().recordBoundary();
     return Reply.OK;
   }
 

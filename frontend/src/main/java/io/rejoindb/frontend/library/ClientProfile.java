@@ -48,7 +48,7 @@ public enum ClientProfile {
   public RefusalEnd getRefusalEnd() {
     return switch (this) {
       case REDIS_PY, REDIS_PY_5_0 -> RefusalEnd.NEXT_CALL;
-      case IOREDIS -> RefusalEnd.PIPELINE_END;
+      case IOREDIS -> RefusalEnd.NEXT_BOUNDARY;
       case GENERIC, JEDIS, LETTUCE, NODE_REDIS, REJOINDB -> RefusalEnd.NEW_CONNECTION;
     };
   }

@@ -12,8 +12,8 @@ public enum RefusalEnd {
   NEXT_CALL,
 
   /**
-   * The end of the pipeline. The library resends each redirected or unanswered command by itself,
-   * so a close would not keep a later one from being executed, but would shuffle the resent ones.
+   * A command that the library adds between two pipelines. It resends each unanswered command to a
+   * random node, so a close would shuffle them.
    */
-  PIPELINE_END
+  NEXT_BOUNDARY
 }

@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code NEW_CONNECTION}: the connection closes, before the blocked reply where a library can
  *       safely resend, and otherwise after an error.
- *   <li>{@code NEXT_CALL}: behind a redirection, blocked requests get {@code ASK} to this replica,
- *       until a command proves that a new call has started; see {@link #tryStartCall}. Repeated
- *       small calls end that stop too. Behind a refusal, a {@link ProtocolAbort} ends the
- *       connection.
- *   <li>{@code PIPELINE_END}: the errors are forgotten at the end of their pipeline.
+ *   <li>{@code NEXT_CALL}: behind a redirection, blocked requests are sent back to this replica,
+ *       until a command proves that a new call has started; see {@link #tryStartCall}. Behind a
+ *       refusal, a {@link ProtocolAbort} ends the connection.
+ *   <li>{@code NEXT_BOUNDARY}: blocked requests fail until a command proves that the pipeline has
+ *       ended; see {@link #recordBoundary} and {@link BoundaryProbe}. Only the redirection of a slot
+ *       to another group is forgotten at the pause.
  * </ul>
+ *
+ * <p>A client that sends no proof is aborted after some {@link BlockedCalls}.
  */
 public final class PipelineOrder {
   private enum State {
@@ -65,12 +68,15 @@ public final class PipelineOrder {
     /** Returns whether a transaction is open, or this process has executed a {@code WATCH}. */
     boolean isTransactionActive();
 
+    /** Returns whether a request has been neither submitted nor answered. */
+    boolean hasHeldRequests();
+
     /** Returns the {@code MOVED} to this replica for a request on {@code slot}. */
     Reply redirectToSelf(int slot);
   }
 
-  /** The blocked calls of one size in a row after which no proof is expected any more. */
-  private static final int MAX_BLOCKED_CALL_COUNT = 3;
+  private static final Reply TRY_AGAIN_ERROR =
+      Reply.error("TRYAGAIN an earlier write of this connection was redirected");
 
   private static final Reply KEYLESS_READ_ERROR =
       Reply.error("NOTAPPLIED an earlier request of this pipeline was redirected");
@@ -81,6 +87,9 @@ public final class PipelineOrder {
   private final PauseDetector pauses;
   private final InputBurst burst;
   private final ProtocolAbort abort;
+  private final ResendDetector resends;
+  private final BlockedCalls blockedCalls;
+  private final BoundaryProbe probe = new BoundaryProbe();
 
   private State state = State.ACCEPTING;
 
@@ -93,19 +102,18 @@ public final class PipelineOrder {
   /** The sequence number of the exchange whose reply waits for the pause. */
   private long withheldNumber;
 
-  private int blockedSmallCallCount;
-  private int blockedLargeCallCount;
-
   /** Whether a write has got an error that libraries report, so that no later one may be resent. */
   private boolean hasReportedRefusal;
 
-  public PipelineOrder(Connection connection, RequestSequence sequence, Client client) {
+  public PipelineOrder(Connection connection, RequestSequence sequence, Client client, ResendDetector resends) {
     this.connection = connection;
     this.sequence = sequence;
     this.client = client;
     pauses = new PauseDetector(connection, sequence, this::onCheck);
     burst = new InputBurst(connection);
     abort = new ProtocolAbort(connection);
+    this.resends = resends;
+    blockedCalls = new BlockedCalls(connection.getSession(), resends);
   }
 
   /** Returns whether a refusal awaits the end of its pipeline. */
@@ -142,6 +150,40 @@ public final class PipelineOrder {
     return isProof;
   }
 
+  /**
+   * Takes a {@code READONLY} or {@code READWRITE}. ioredis sends these when it learns of a change of
+   * this replica's role. It writes each pipeline at once, so they cannot be inside one.
+   */
+  public void recordBoundary() {
+    // Behind such an error no write is in flight, so only a held one could yet pass it.
+    if (requiresBoundary() && !client.hasHeldRequests()) {
+      state = State.ACCEPTING;
+      withheldExchange = null;
+      sequence.endRefusal();
+      forgetErrors();
+    }
+  }
+
+  /** Takes an {@code ASKING}. */
+  public void recordAsking() {
+    if (probe.recordAsking()) {
+      recordBoundary();
+    }
+  }
+
+  /** Takes each exchange that is no request. */
+  public void recordLocalExchange(boolean isTransactionOpen) {
+    probe.recordLocalExchange(isTransactionOpen);
+  }
+
+  /** Takes each request. Returns an error that answers it and stops no later one, or null. */
+  public @Nullable Reply recordRequest(RecordExchange request) {
+    if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
+      resends.recordRequest(connection.getSession(), request.getRequest());
+    }
+    return probe.recordRequest(request) ? ProtocolAbort.ERROR : null;
+  }
+
   /** Returns the error for a write that would pass the refusal of an earlier pipeline, or null. */
   public @Nullable Reply findWriteRefusal(RecordExchange write, int slot) {
     if (abort.isStarted()) {
@@ -159,7 +201,7 @@ public final class PipelineOrder {
       return slot == Request.NO_SLOT && withheldExchange != null ? KEYLESS_READ_ERROR : null;
     }
     // The rest of a redirected pipeline gets errors, like its writes.
-    return sequence.areAllSlotsRedirected()
+    return sequence.areAllSlotsRedirected() && !requiresBoundary()
         ? error
         : blockRequest(read, slot, error, sequence.redirectsAllReads());
   }
@@ -189,7 +231,12 @@ public final class PipelineOrder {
         reply instanceof Reply.SimpleError
             && getRefusalEnd() == RefusalEnd.NEXT_CALL
             && Redirections.haveSameTarget(reply, client.redirectToSelf(Request.NO_SLOT));
-    return isSelfRedirection ? Redirections.convertToAsk((Reply.SimpleError) reply) : reply;
+    if (!isSelfRedirection) {
+      return reply;
+    }
+    return blockedCalls.isTryAgainDue()
+        ? TRY_AGAIN_ERROR
+        : Redirections.convertToAsk((Reply.SimpleError) reply);
   }
 
   /** Returns whether no further write may be executed, here or by another process. */
@@ -199,6 +246,10 @@ public final class PipelineOrder {
 
   /** Must be called after each pass of the connection. */
   public void scheduleCheck() {
+    if (requiresBoundary() && sequence.areAllSlotsRedirected()) {
+      // Another MOVED could put the rest of the pipeline ahead of its start, which is being resent.
+      sequence.endRedirection();
+    }
     if (state.isWithholding() || sequence.isRedirectionOpen()) {
       pauses.scheduleCheck();
     }
@@ -209,6 +260,10 @@ public final class PipelineOrder {
     pauses.cancelCheck();
   }
 
+  public void onClosed() {
+    blockedCalls.reset();
+  }
+
   /**
    * Returns the reply of a blocked request. A close instead of that reply is unsafe within a
    * transaction, whose start libraries do not repeat, and beside writes to other slots, which were
@@ -216,13 +271,24 @@ public final class PipelineOrder {
    */
   private Reply blockRequest(
       RecordExchange request, int slot, Reply error, boolean areAllSlotsBlocked) {
-    if (getRefusalEnd() == RefusalEnd.NEXT_CALL && !isProofExpected(error)) {
+    if (!state.isBlocked() && getRefusalEnd() == RefusalEnd.NEXT_CALL) {
+      blockedCalls.expectResend(request.getRequest());
+    }
+    if (!state.isBlocked() && (getRefusalEnd() == RefusalEnd.NEXT_CALL || requiresBoundary())) {
+      blockedCalls.countCall();
+    }
+    if (blockedCalls.isLimitExceeded()
+        || (getRefusalEnd() == RefusalEnd.NEXT_CALL && !isProofExpected(error))) {
       abort.startAt(request);
       return ProtocolAbort.ERROR;
     }
     state = state.isWithholding() ? State.WITHHOLDING_BLOCKED : State.BLOCKED;
     if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       return redirectAllSlotsToSelf().apply(slot);
+    }
+    if (requiresBoundary()) {
+      withheldExchange = withheldExchange == null ? request : withheldExchange;
+      return probe.createProbe(request, client.redirectToSelf(slot));
     }
     if (!areAllSlotsBlocked) {
       withheldExchange = withheldExchange == null ? request : withheldExchange;
@@ -257,6 +323,15 @@ public final class PipelineOrder {
       state = state.isBlocked() ? State.WITHHOLDING_BLOCKED : State.WITHHOLDING;
       pauses.restartCounts();
       pauses.scheduleCheck();
+    }
+    if (state.isBlocked()
+        && getRefusalEnd() == RefusalEnd.NEXT_CALL
+        && blockedCalls.allowsImmediateReply()
+        && !connection.getInput().hasInput()
+        && connection.getInput().isBetweenRequests()) {
+      // The rest of the call, if any, will be blocked too.
+      endWithholding(false);
+      return false;
     }
     // Undecoded input waits for the memory of the earlier exchanges.
     return !connection.getInput().hasInput() && !pauses.isSilent();
@@ -309,9 +384,6 @@ public final class PipelineOrder {
       sequence.endRedirection();
     }
     forgetErrorsOfEndedPipeline();
-    if (wasBlocked && getRefusalEnd() == RefusalEnd.NEXT_CALL && !hasReportedRefusal) {
-      countBlockedCall();
-    }
     // Without a pause, no later write is known to be outside the pipeline.
     if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
         && (!hasPaused || (wasBlocked && !client.isTransactionActive()))) {
@@ -319,30 +391,20 @@ public final class PipelineOrder {
     }
   }
 
-  /**
-   * The asyncio client sends its {@code ASKING} on another connection, and a client without cluster
-   * support sends none. Repeated small bursts are their retries. Large ones may be one pipeline.
-   */
-  private void countBlockedCall() {
-    blockedSmallCallCount = burst.isSmall() ? blockedSmallCallCount + 1 : 0;
-    blockedLargeCallCount = burst.isSmall() ? 0 : blockedLargeCallCount + 1;
-    if (blockedSmallCallCount == MAX_BLOCKED_CALL_COUNT) {
-      forgetErrors();
-    } else if (blockedLargeCallCount == MAX_BLOCKED_CALL_COUNT) {
-      connection.getSession().quit();
-    }
-  }
-
   private void forgetErrors() {
     sequence.clearEndedRefusals();
-    blockedSmallCallCount = 0;
-    blockedLargeCallCount = 0;
+    blockedCalls.reset();
   }
 
   private void forgetErrorsOfEndedPipeline() {
-    if (getRefusalEnd() == RefusalEnd.PIPELINE_END) {
+    if (getRefusalEnd() == RefusalEnd.NEXT_BOUNDARY && !requiresBoundary()) {
       sequence.clearEndedRefusals();
     }
+  }
+
+  /** Returns whether only {@link #recordBoundary} lets the connection write again. */
+  private boolean requiresBoundary() {
+    return getRefusalEnd() == RefusalEnd.NEXT_BOUNDARY && sequence.refusesAllWrites();
   }
 
   private RefusalEnd getRefusalEnd() {

@@ -11,7 +11,7 @@ import io.rejoindb.resp.RespVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes redis-py fail its unanswered commands and close the connection, by a malformed reply. If
+ * Makes redis-py or ioredis fail its unanswered commands and close the connection, by a malformed reply. If
  * the server closed it, the library would resend them. The connection therefore stays open, and
  * executes no further write. See journal/client-profiles.md.
  */

@@ -22,6 +22,7 @@ import io.rejoindb.records.routing.SessionCheck;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica keeps for one connection. Confined to the connection's event loop. */
@@ -31,6 +32,7 @@ public final class ClientState
   private final Subscriber subscriber;
   private final ClientSession session;
   private final FrontendContext context;
+  private final BooleanSupplier hasHeldRequests;
   private final SessionCheck sessionCheck = new SessionCheck();
   private final RequestSequence sequence;
   private final PipelineOrder pipelineOrder;
@@ -47,13 +49,14 @@ public final class ClientState
   private boolean acceptsFeedProgress;
   private boolean hasForwardedRequest;
 
-  public ClientState(Connection connection, FrontendContext context) {
+  public ClientState(Connection connection, FrontendContext context, BooleanSupplier hasHeldRequests) {
+    this.hasHeldRequests = hasHeldRequests;
     this.context = context;
     this.connection = connection;
     subscriber = new Subscriber(connection, context.messageHub());
     session = connection.getSession();
     sequence = new RequestSequence(session.getMemory().replies());
-    pipelineOrder = new PipelineOrder(connection, sequence, this);
+    pipelineOrder = new PipelineOrder(connection, sequence, this, context.resends());
     transaction = new Transaction<>(session.getMemory().requests(), watches);
     readRedirects = new ReadRedirects(context.topology());
     groupRedirects = new GroupRedirects(context.topology());
@@ -132,6 +135,11 @@ public final class ClientState
   @Override
   public boolean isTransactionActive() {
     return transaction.isOpen() || watches.isStarted();
+  }
+
+  @Override
+  public boolean hasHeldRequests() {
+    return hasHeldRequests.getAsBoolean();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
+import io.rejoindb.frontend.pipeline.ResendDetector;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.topology.Topology;
@@ -24,4 +25,5 @@ public record FrontendContext(
     TopologyReplies topologyReplies,
     Diagnostics diagnostics,
     HandoverState handover,
-    MessageHub messageHub) {}
+    MessageHub messageHub,
+    ResendDetector resends) {}

@@ -399,7 +399,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     if (error == null) {
       return false;
     }
-    if (sequence.redirectsAllReads()) {
+    if (sequence.redirectsAllReads() && RequestSequence.isRedirection(error)) {
       Request read = exchange.getRequest();
       read.getPosition().markReadRedirected(read.getSlot(), sequence.getLastRedirection());
     }
