@@ -37,7 +37,7 @@ So three small blocked calls in a row also end the stop, and three large ones cl
 
 **Others: a new connection**, as before.
 
-## What remained, and why
+## What remained after the first decision
 
 A redis-py pipeline that stalls for 100 ms behind each of four small pieces gets a hole. No rule avoids that and lets every such client go on.
 Take a client that never sends a proof on this connection. Its calls have the same bytes and times as one pipeline that stalls after each piece.
@@ -90,3 +90,45 @@ So the abort replaced a fault that needs a stall within a pipeline, which ioredi
 
 redis-py keeps the abort only behind a reported refusal. Its asyncio client failed a call with `InvalidResponse` in one of six runs of the same test, presumably at the limit of eight redirected calls without a proof,
 since it sends `ASKING` on any connection of its pool. Behind a redirection, the earlier count of small calls is therefore back, with `redirectedPipelineOfRedisPyGetsNoHoleAfterFourStalls` as an expected failure.
+
+## Fourth decision: a count or a pause selects only among errors
+
+Each remaining hole came from a rule that ended in an execution. These rules now end in an error, and the work went into making that error rare.
+
+**redis-py.** Blocked calls are sent back for as long as no proof comes. Two things made that fail calls before:
+
+- The asyncio client takes its connections in turn. With two of them and one caller, every `ASKING` goes to one and every resend to the other. Every second blocked call therefore gets `TRYAGAIN`, which shifts the turn.
+- The last blocked connection of such a pool never gets a proof, so any limit on its calls is reached. `ResendDetector` sees the blocked request arrive on another connection, which resets the count.
+  That connection then costs its calls up to three round trips. The first three calls in a row are answered without the pause of 100 ms.
+
+The limit of eight calls is left for clients without cluster mode, and ends in an abort. A first plan took any `ASKING` from the same host as the reaction, but a pipeline's commands are resent without one.
+
+**ioredis.** The earlier attempts looked for a proof that the client has *read* the error. A proof that the pipeline has *ended* suffices, and the library writes each pipeline at once, so any command that it adds is one.
+It sends `READONLY` or `READWRITE` whenever it learns of a new role, so a leader change costs nothing. After a refusal, `BoundaryProbe` provokes `ASKING`, and fails the probed command's resend.
+The connection stays, so nothing is shuffled. The price is a second failed call after a refusal, and one round trip in which a broken connection causes the [unhandled rejection](bugs/ioredis-ask-chain-ends-process.md).
+
+A redirection within the group no longer waits for a pause. Until then, the rest of a pipeline got the same `MOVED`, which put it ahead of the start's resend if that came back behind it.
+
+`StockClientsTest` has a stalled pipeline of each library. The tests of `PipelineOrderTest` that expected `ASK` three times and then a close, or an execution after a refusal of ioredis, were replaced: they stated the old rules.
+
+## What remains
+
+Group A redirects the write w1 of ioredis to group B, and then gets the slot. After a silence, w2 arrives on the same connection. In run 1, B has executed w1, and w2 is a new call.
+In run 2, w2 is the stalled rest of w1's pipeline, and w1's resend is still on its way. A has the same bytes at the same times, and no role has changed. Run 1 occurs in each rebalance, since one `MOVED` sends a whole range to the target.
+
+| A's action on w2 | Result |
+| --- | --- |
+| Execute, at once or after any hold | Run 2 is reordered. The resend can take longer than the hold, and in run 1 it never comes. |
+| `MOVED`, `ASK` or `TRYAGAIN` | The library resends w2, and the same choice returns. If w1 comes back behind w2, it is redirected behind w2 too. Never executing is a permanent outage. |
+| Relay | A is the owner. Relaying w1 instead would never tell a library that only writes where its slot is. |
+| Ask B whether it has executed w1 | RESP gives w1 no identity: equal commands are common. And w1 may never come, or B's leader may have changed. |
+| Close or abort, then or at an earlier pause | Commands in transit are resent to random nodes. That reordered pipelines in 8 of 24 runs, without any stall. |
+| Fail for ever | A permanent outage of the slot on a connection that the library keeps |
+| Fail until `ASKING`, as after a refusal | Run 2 is right, and run 1 fails calls in each rebalance. The hole remains; see below. |
+| `ASK` ahead of each `MOVED`, so that the boundary precedes the redirection | Run 2 is right. The hole remains; see below. A transaction that is resent behind `ASKING` follows no `MOVED`, so a client whose pipelines mix writes with a transaction never learns the new owner. Each move risks the unhandled rejection. |
+
+The last two only move the stall. Once any replica has redirected two writes of one pipeline, the library resends each when it reads its reply. For the next replica they are separate calls, and a stall of those replies puts the second
+behind any `ASKING`. If that replica redirects the first and then gets the slot, it faces the same two runs, and no command can tell them apart.
+
+So one policy has no hole: to redirect only the first write of a slot, and fail all others until `ASKING`. It fails most calls in flight in every slot move, where release 0.2.0 and the manual promise none, and was not built.
+The gateway hides the move instead. `PipelineOrderTest.pipelineOfIoredisGetsNoHoleIfItsSlotArrivesDuringAPause` is the expected failure.
