@@ -23,3 +23,10 @@ The fix also needs the library's name, which Lettuce sends unless it is turned o
 
 **Outcome.** The rejected option was taken once a gateway existed: `CLUSTER NODES` lists a dead former leader, as Valkey does, and `FormerLeaders` with its probes is gone. A waiting command now fails by its timeout.
 The first of those tests became `lettuceSendsALegacyKeysCommandForAKilledLeaderToNoOtherGroup`, and passes. Lettuce still reroutes when a member's address changes, so the check of its default connection stays, and so does the fault of `keysLegacy` in that case.
+
+**Second outcome.** Waiting 60 s blocked every thread of a synchronous application, which is worse than a refused `KEYS`. A dead former leader is omitted again, and the other groups refuse Lettuce's `KEYS` meanwhile.
+That is safe only if they know of every omission, so no replica probes by itself: the group's leader publishes it in its view, one tick after a flag that lasts five ticks longer.
+A leader that gossip does not reach in that second, or only through release 0.2.0, can still answer a rerouted `keysLegacy`.
+
+Refusing only the first `KEYS` of a connection, or as many as it had answered, was rejected on paper: a call's own part and another call's rerouted one come in any order.
+`StockClientsTest.lettuceSendsAWriteForAKilledLeaderToItsSuccessor` is the test.

@@ -47,6 +47,7 @@ public final class GossipAgent implements OutsideWatermarks {
   private final GossipHost host;
   private final RandomGenerator random;
   private final Supplier<OwnStatus> statusSupplier;
+  private final LostLeaderTracker lostLeaderTracker = new LostLeaderTracker();
   private final ViewFlood flood;
   private final WatermarkStore watermarkStore = new WatermarkStore();
 
@@ -252,6 +253,7 @@ public final class GossipAgent implements OutsideWatermarks {
     }
     host.schedule(TICK_INTERVAL, this::runTick);
     outboundLinks.forEach(OutboundLink::checkSeatHolder);
+    lostLeaderTracker.runTick(statusSupplier.get().silentNames());
     publishStatus();
     if (outboundLinks.stream().anyMatch(OutboundLink::isConnected)) {
       fallbackLinks.closeLinks();
@@ -295,7 +297,12 @@ public final class GossipAgent implements OutsideWatermarks {
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
     List<SlotClaim> claims = topology.getOwnClaims();
+    if (known != null && !known.leader().name().equals(topology.getSelf().name())) {
+      lostLeaderTracker.inheritView(known);
+    }
+    LostLeaders lostLeaders = lostLeaderTracker.getLostLeaders();
     if (known == null
+        || !known.lostLeaders().equals(lostLeaders)
         || !known.claims().equals(claims)
         || !known.hasContents(status.term(), topology.getSelf(), members)) {
       long version =
@@ -309,7 +316,8 @@ public final class GossipAgent implements OutsideWatermarks {
               status.term(),
               topology.getSelf(),
               members,
-              claims));
+              claims,
+              lostLeaders));
     }
   }
 

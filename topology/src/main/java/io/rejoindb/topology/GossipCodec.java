@@ -25,11 +25,12 @@ import java.util.List;
 
 /**
  * The wire format of gossip: a version byte, a type byte and the message's fields. Only views with
- * claims need version 3.
+ * claims need version 3, and only those with lost leaders version 4.
  */
 public final class GossipCodec {
   private static final int BASE_VERSION = 2;
   private static final int CLAIMS_VERSION = 3;
+  private static final int LOST_LEADERS_VERSION = 4;
   private static final int VIEWS = 0;
   private static final int WATERMARKS = 1;
   private static final int WATERMARK_REQUEST = 2;
@@ -99,10 +100,9 @@ public final class GossipCodec {
   }
 
   private static void writeMessage(Encoder out, GossipMessage message, PeerProtocol protocol) {
-    boolean hasClaims =
-        message instanceof Views(var views)
-            && views.stream().anyMatch(view -> !view.claims().isEmpty());
-    out.writeByte(hasClaims ? CLAIMS_VERSION : BASE_VERSION);
+    int version =
+        message instanceof Views(var views) ? selectVersion(views, protocol) : BASE_VERSION;
+    out.writeByte(version);
     switch (message) {
       case Digest(var viewIds) -> {
         out.writeByte(DIGEST);
@@ -110,7 +110,7 @@ public final class GossipCodec {
       }
       case Views(var views) -> {
         out.writeByte(VIEWS);
-        out.writeList(views, (_, view) -> writeView(out, view, hasClaims));
+        out.writeList(views, (_, view) -> writeView(out, view, version));
       }
       case Claims _ -> throw new IllegalArgumentException("only peer protocol 3 sends " + message);
       case Watermarks(var watermarks) when protocol.isAtLeast(PeerProtocol.V4) -> {
@@ -140,16 +140,24 @@ public final class GossipCodec {
     }
   }
 
+  private static int selectVersion(List<GroupView> views, PeerProtocol protocol) {
+    if (protocol.isAtLeast(PeerProtocol.V4)
+        && views.stream().anyMatch(view -> view.lostLeaders().isRerouting())) {
+      return LOST_LEADERS_VERSION;
+    }
+    return views.stream().allMatch(view -> view.claims().isEmpty()) ? BASE_VERSION : CLAIMS_VERSION;
+  }
+
   private static GossipMessage readMessage(Decoder in) {
     int version = in.readByte();
-    if (version != BASE_VERSION && version != CLAIMS_VERSION) {
+    if (version < BASE_VERSION || version > LOST_LEADERS_VERSION) {
       throw new MalformedDataException("unknown gossip format version " + version);
     }
     int type = in.readByte();
     return switch (type) {
       case DIGEST ->
           new Digest(in.readList(Decoder::readInt).stream().mapToInt(id -> id).toArray());
-      case VIEWS -> new Views(in.readList(_ -> readView(in, version == CLAIMS_VERSION)));
+      case VIEWS -> new Views(in.readList(_ -> readView(in, version)));
       case STORED_CLAIMS -> skipClaims(in);
       case WATERMARKS -> new Watermarks(in.readList(GossipCodec::readWatermarkWithoutLineage));
       case WATERMARKS_WITH_LINEAGE -> new Watermarks(in.readList(GossipCodec::readWatermark));
@@ -167,7 +175,7 @@ public final class GossipCodec {
     out.writeInt(answer.groups().idLimit());
     out.writeList(answer.groups().removedGroups(), ValueCodec::writeGroupId);
     out.writeList(answer.ownedRanges(), GossipCodec::writeRange);
-    out.writeList(answer.views(), (_, view) -> writeView(out, view, true));
+    out.writeList(answer.views(), (_, view) -> writeView(out, view, LOST_LEADERS_VERSION));
   }
 
   private static OwnershipAnswer readOwnershipAnswer(Decoder in) {
@@ -176,7 +184,7 @@ public final class GossipCodec {
         ValueCodec.readGroupId(in),
         new GroupList(in.readInt(), in.readList(ValueCodec::readGroupId)),
         in.readList(GossipCodec::readRange),
-        in.readList(_ -> readView(in, true)));
+        in.readList(_ -> readView(in, LOST_LEADERS_VERSION)));
   }
 
   private static void writeRange(Encoder out, SlotRange range) {
@@ -188,19 +196,23 @@ public final class GossipCodec {
     return new SlotRange(in.readInt(), in.readInt());
   }
 
-  private static void writeView(Encoder out, GroupView view, boolean hasClaims) {
+  private static void writeView(Encoder out, GroupView view, int version) {
     ValueCodec.writeGroupId(out, view.group());
     out.writeLong(view.version());
     out.writeInt(view.id());
     ValueCodec.writeTerm(out, view.term());
     writeMember(out, view.leader());
     out.writeList(view.members(), GossipCodec::writeMember);
-    if (hasClaims) {
+    if (version >= CLAIMS_VERSION) {
       out.writeList(view.claims(), GossipCodec::writeClaim);
+    }
+    if (version >= LOST_LEADERS_VERSION) {
+      out.writeBoolean(view.lostLeaders().isRerouting());
+      out.writeList(view.lostLeaders().omittedNames(), ValueCodec::writeName);
     }
   }
 
-  private static GroupView readView(Decoder in, boolean hasClaims) {
+  private static GroupView readView(Decoder in, int version) {
     return new GroupView(
         ValueCodec.readGroupId(in),
         in.readLong(),
@@ -208,7 +220,10 @@ public final class GossipCodec {
         ValueCodec.readTerm(in),
         readMember(in),
         in.readList(GossipCodec::readMember),
-        hasClaims ? in.readList(GossipCodec::readClaim) : List.of());
+        version >= CLAIMS_VERSION ? in.readList(GossipCodec::readClaim) : List.of(),
+        version >= LOST_LEADERS_VERSION
+            ? new LostLeaders(in.readBoolean(), in.readList(ValueCodec::readName))
+            : LostLeaders.NONE);
   }
 
   private static void writeClaim(Encoder out, SlotClaim claim) {

@@ -22,7 +22,8 @@ public record GroupView(
     Term term,
     MemberAddress leader,
     List<MemberAddress> members,
-    List<SlotClaim> claims) {
+    List<SlotClaim> claims,
+    LostLeaders lostLeaders) {
   /** Leaves room for this many views in one term before they run into the next term's versions. */
   private static final long VERSIONS_PER_TERM = 1 << 20;
 
@@ -39,7 +40,7 @@ public record GroupView(
       Term term,
       MemberAddress leader,
       List<MemberAddress> members) {
-    this(group, version, id, term, leader, members, List.of());
+    this(group, version, id, term, leader, members, List.of(), LostLeaders.NONE);
   }
 
   /** Returns a version that outranks {@code knownVersion} and the unseen views of earlier terms. */

@@ -269,6 +269,11 @@ public final class Topology {
     return hint != null ? hint.term() : view != null ? view.term() : Term.ZERO;
   }
 
+  public LostLeaders getLostLeaders(GroupId group) {
+    GroupView view = findView(group);
+    return view == null ? LostLeaders.NONE : view.lostLeaders();
+  }
+
   /** Returns the address that the leader of its group has published for {@code name}. */
   public Optional<Address> findAddress(MemberName name) {
     return layout

@@ -83,7 +83,7 @@ class OwnershipGossipTest {
   @Test
   void encodesViewsWithoutClaimsInTheReleasedVersion() {
     var member = new MemberAddress(new MemberName("orders-0-0"), new Address("host", 7000));
-    var view = new GroupView(FIRST, 1, 1, new Term(1), member, List.of(member), List.of());
+    var view = new GroupView(FIRST, 1, 1, new Term(1), member, List.of(member));
 
     assertThat(GossipCodec.encode(new GossipMessage.Views(List.of(view)))).startsWith(2);
   }

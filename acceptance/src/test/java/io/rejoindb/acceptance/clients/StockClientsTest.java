@@ -159,17 +159,24 @@ class StockClientsTest {
   }
 
   @Test
+  void lettuceSendsAWriteForAKilledLeaderToItsSuccessor() throws Exception {
+    var commands = killLeaderOfConnection(_ -> 1);
+
+    assertThat(commands.incr(KEY_OF_EACH_GROUP.get(1))).isEqualTo(2);
+  }
+
+  @Test
   @SuppressWarnings("deprecation") // Before Lettuce 7, this was the only form of KEYS.
   void lettuceSendsALegacyKeysCommandForAKilledLeaderToNoOtherGroup() throws Exception {
     var commands = killLeaderOfConnection(_ -> 1);
 
-    // If it were rerouted, it would go to group 0, which owns the slot of its pattern.
-    assertThatThrownBy(() -> commands.keysLegacy("*")).isInstanceOf(RedisException.class);
+    // It is rerouted to group 0, which owns the slot of its pattern.
+    assertThatThrownBy(() -> commands.keysLegacy("*")).isInstanceOf(RedisException.class).hasMessageContaining("may have rerouted");
   }
 
   @Test
   @ExpectedToFail(
-      value = "the library keeps a waiting KEYS for the killed leader until its timeout",
+      value = "the library reroutes a waiting KEYS to its default connection, which refuses it",
       withExceptions = RedisException.class)
   void lettuceSendsAKeylessCommandForAKilledLeaderToItsGroup() throws Exception {
     AtomicInteger groupIndex = new AtomicInteger();
@@ -196,7 +203,6 @@ class StockClientsTest {
             cluster.waitForLeader(LAYOUT.getGroups().get(groupSelector.applyAsInt(connection))));
     var leaderConnection =
         connection.getConnection(leader.getAddress().host(), leader.getAddress().port());
-    leaderConnection.setTimeout(Duration.ofSeconds(20));
 
     leader.kill();
 

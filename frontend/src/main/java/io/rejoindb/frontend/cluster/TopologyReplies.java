@@ -34,7 +34,7 @@ public final class TopologyReplies {
 
   /** All that a group's part of a reply depends on. The leader is the first member. */
   private record GroupState(
-      GroupId group, Term term, List<SlotRange> ranges, List<MemberAddress> members) {}
+      GroupId group, Term term, List<SlotRange> ranges, List<MemberAddress> members, List<MemberName> lostLeaderNames) {}
 
   private record SlotsEntry(int firstSlot, Reply reply) {}
 
@@ -48,8 +48,10 @@ public final class TopologyReplies {
           state -> createLeaderSlotsEntries(state).reversed(), TopologyReplies::assembleSlots);
   private final CachedReply<Reply> shards = new CachedReply<>(this::createShard, Reply::array);
   private final CachedReply<String> nodes =
+      new CachedReply<>(state -> formatNodeLines(state, List.of()), TopologyReplies::assembleNodes);
+  private final CachedReply<String> nodesWithoutLostLeaders =
       new CachedReply<>(
-          this::formatNodeLines, parts -> Reply.preEncode(Reply.verbatim(String.join("", parts))));
+          state -> formatNodeLines(state, state.lostLeaderNames()), TopologyReplies::assembleNodes);
 
   public TopologyReplies(Topology topology) {
     this.topology = topology;
@@ -77,8 +79,12 @@ public final class TopologyReplies {
   }
 
   public Reply getNodes() {
-
     return nodes.getReply();
+  }
+
+  /** Lettuce keeps the commands for a closed connection until it reopens, or its node is omitted. */
+  public Reply getNodesWithoutLostLeaders() {
+    return nodesWithoutLostLeaders.getReply();
   }
 
   public String getOwnNodeId() {
@@ -173,10 +179,19 @@ public final class TopologyReplies {
         Reply.bulk("health"), Reply.bulk("online"));
   }
 
-  private String formatNodeLines(GroupState state) {
+  private static Reply assembleNodes(List<String> parts) {
+    return Reply.preEncode(Reply.verbatim(String.join("", parts)));
+  }
+
+  /** Lists the leader and this process in any case. */
+  private String formatNodeLines(GroupState state, List<MemberName> omittedNames) {
     StringBuilder text = new StringBuilder();
-    // Lettuce would send the commands that wait for an omitted node to another group.
-    state.members().forEach(member -> appendNodeLine(text, state, member));
+    state.members().stream()
+        .filter(member ->
+            !omittedNames.contains(member.name())
+                || member.equals(state.members().getFirst())
+                || member.name().equals(topology.getSelf().name()))
+        .forEach(member -> appendNodeLine(text, state, member));
     return text.toString();
   }
 
@@ -242,7 +257,7 @@ public final class TopologyReplies {
     private T getPart(GroupId group, SlotMap slotMap) {
       List<MemberAddress> members = getMembers(group);
       GroupState state =
-          new GroupState(group, topology.getTerm(group), slotMap.getRanges(group), members);
+          new GroupState(group, topology.getTerm(group), slotMap.getRanges(group), members, topology.getLostLeaders(group).omittedNames());
       Part<T> part = parts.get(group);
       if (part == null || !part.state().equals(state)) {
         part = new Part<>(state, partBuilder.apply(state));

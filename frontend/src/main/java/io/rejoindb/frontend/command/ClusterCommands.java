@@ -28,8 +28,7 @@ final class ClusterCommands {
         createTopologyCommand("cluster|slots", ClusterCommands::describeSlots),
         createTopologyCommand(
             "cluster|shards", client -> client.getContext().topologyReplies()::getShards),
-        createTopologyCommand(
-            "cluster|nodes", client -> client.getContext().topologyReplies()::getNodes),
+        createTopologyCommand("cluster|nodes", ClusterCommands::describeNodes),
         LocalCommand.create(
             "cluster|info", 2, (client, _) -> describeCluster(client.getContext().topology())),
         // Followers redirect reads in either mode, so that every read is linearizable.
@@ -66,6 +65,13 @@ final class ClusterCommands {
     return splitsPipelines ? replies::getLeaderSlots : replies::getSlots;
   }
 
+  private static Supplier<Reply> describeNodes(ClientState client) {
+    TopologyReplies replies = client.getContext().topologyReplies();
+    return client.getProfile() == ClientProfile.LETTUCE
+        ? replies::getNodesWithoutLostLeaders
+        : replies::getNodes;
+  }
+
   private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
     client.getReadRedirects().setReadOnly(isReadOnly);
     client.getPipelineOrder().recordBoundary();
@@ -73,7 +79,7 @@ final class ClusterCommands {
   }
 
   private static Reply executeMyId(ClientState client) {
-    client.getDefaultConnection().recordNodeIdRequest();
+    client.getLettuceReroutes().recordNodeIdRequest();
     return Reply.bulk(client.getContext().topologyReplies().getOwnNodeId());
   }
 

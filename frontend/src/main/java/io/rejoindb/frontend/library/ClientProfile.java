@@ -12,7 +12,7 @@ public enum ClientProfile {
   IOREDIS,
   /** See {@link JedisScans}. */
   JEDIS,
-  /** See {@link DefaultConnectionDetector}. */
+  /** See {@link LettuceReroutes}. */
   LETTUCE,
   /** See {@link NodeRedisRedirects}. */
   NODE_REDIS,

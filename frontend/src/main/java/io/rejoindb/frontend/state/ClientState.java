@@ -11,7 +11,7 @@ import io.rejoindb.frontend.cluster.GroupRedirects;
 import io.rejoindb.frontend.cluster.ReadRedirects;
 import io.rejoindb.frontend.cluster.Redirections;
 import io.rejoindb.frontend.library.ClientProfile;
-import io.rejoindb.frontend.library.DefaultConnectionDetector;
+import io.rejoindb.frontend.library.LettuceReroutes;
 import io.rejoindb.frontend.pipeline.PipelineOrder;
 import io.rejoindb.frontend.pipeline.Watches;
 import io.rejoindb.pubsub.Subscriber;
@@ -41,7 +41,7 @@ public final class ClientState
   private final ReadRedirects readRedirects;
   private final GroupRedirects groupRedirects;
   private final DeliveryDelay deliveryDelay;
-  private final DefaultConnectionDetector defaultConnection;
+  private final LettuceReroutes lettuceReroutes;
 
   private ClientProfile profile = ClientProfile.GENERIC;
   private @Nullable WatermarkPusher watermarkPusher;
@@ -61,7 +61,7 @@ public final class ClientState
     readRedirects = new ReadRedirects(context.topology());
     groupRedirects = new GroupRedirects(context.topology());
     deliveryDelay = new DeliveryDelay(context, session.getCreationNanos());
-    defaultConnection = new DefaultConnectionDetector(context.topology());
+    lettuceReroutes = new LettuceReroutes(context.topology());
   }
 
   @Override
@@ -207,8 +207,8 @@ public final class ClientState
     return deliveryDelay;
   }
 
-  public DefaultConnectionDetector getDefaultConnection() {
-    return defaultConnection;
+  public LettuceReroutes getLettuceReroutes() {
+    return lettuceReroutes;
   }
 
   /**

@@ -23,6 +23,7 @@ import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.topology.GroupView;
+import io.rejoindb.topology.LostLeaders;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,7 @@ public final class GroupLinks implements MovePort {
   void publishClaims(GroupId group, List<SlotClaim> claims) {
     MemberAddress leader = new MemberAddress(layout.getMemberName(group, 0), OTHER_GROUP_ADDRESS);
     GroupView view =
-        new GroupView(group, ++viewCount, 1, Term.ZERO, leader, List.of(leader), claims);
+        new GroupView(group, ++viewCount, 1, Term.ZERO, leader, List.of(leader), claims, LostLeaders.NONE);
 
     hostsByGroup.forEach((other, hosts) -> {
       if (!other.equals(group)) {
