@@ -53,6 +53,11 @@ final class ClusterIdentity {
         .toList();
   }
 
+  void clearWatermarks() {
+    watermarks.clear();
+    slotEpochs.clearOwners();
+  }
+
   /** Pins the cluster id in a reply to {@code RJ.WATERMARK}; false if another id is pinned. */
   boolean pinClusterId(Reply watermarkReply) {
     String reportedId = Replies.toText(Replies.toList(watermarkReply).get(0));

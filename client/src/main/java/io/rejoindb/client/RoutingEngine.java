@@ -121,6 +121,11 @@ public final class RoutingEngine {
     }
   }
 
+  /** Forgets what the engines of this one's factory have seen, which ends {@code ROLLEDBACK}. */
+  public void clearWatermarks() {
+    context.identity().clearWatermarks();
+  }
+
   /** Fails all incomplete calls and later ones, and closes the connections. */
   public void close() {
     isClosed = true;

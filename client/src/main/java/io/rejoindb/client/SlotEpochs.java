@@ -73,6 +73,12 @@ final class SlotEpochs {
     }
   }
 
+  void clearOwners() {
+    for (int slot = 0; slot < HashSlots.SLOT_COUNT; slot++) {
+      ownersBySlot.set(slot, null);
+    }
+  }
+
   /** Returns the text for {@link #parseRanges} of each group that is a latest owner. */
   Map<Integer, StringJoiner> formatRangesByGroup() {
     Map<Integer, StringJoiner> textByGroup = new HashMap<>();

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -117,6 +118,19 @@ final class MessageReader {
     }
   }
 
+  /** A rollback is a gap. It ends all subscriptions, so later ones need not see it. */
+  private Consumer<Reply> createListener(Consumer<Reply> replyHandler) {
+    return reply ->
+        runUnlessClosed(() -> {
+          if (hasCode(reply, "ROLLEDBACK")) {
+            engine.clearWatermarks();
+            listener.onGap();
+          } else {
+            replyHandler.accept(reply);
+          }
+        });
+  }
+
   private void runTick() {
     schedule(TICK_NANOS, this::runTick);
     readersByGroup.values().forEach(GroupReader::read);
@@ -170,8 +184,7 @@ final class MessageReader {
             encodeStart(slot, ANY_GROUP, startNanos - sinceNanos),
             slot,
             false,
-            reply ->
-                runUnlessClosed(() -> {
+            createListener(reply -> {
                   searchedGroups.remove(groupHint);
                   MessageStart start =
                       reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
@@ -204,8 +217,7 @@ final class MessageReader {
         encodeStart(slot, groupId, startNanos - sinceNanos),
         slot,
         groupId,
-        reply ->
-            runUnlessClosed(() -> {
+            createListener(reply -> {
               if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
                 handoffNanosByGroup.remove(groupId);
               } else if (reply instanceof Reply.SimpleError
@@ -330,7 +342,7 @@ final class MessageReader {
               encodeWord(wakeId)),
           slot,
           groupId,
-          reply -> runUnlessClosed(() -> finishRead(startNanos, reply)));
+          createListener(reply -> finishRead(startNanos, reply)));
     }
 
     private void finishRead(long startNanos, Reply reply) {
@@ -339,9 +351,7 @@ final class MessageReader {
       if (isRemoved && isDrained) {
         engine.removeWaiter(wakeId);
         readersByGroup.remove(groupId);
-      } else if (isRemoved
-          || hasCode(reply, MessageBatch.GAP_CODE)
-          || hasCode(reply, "ROLLEDBACK")) {
+      } else if (isRemoved || hasCode(reply, MessageBatch.GAP_CODE)) {
         listener.onGap();
       } else if (reply instanceof Reply.SimpleError) {
         // A ballot may give its slots to another group while it is down.

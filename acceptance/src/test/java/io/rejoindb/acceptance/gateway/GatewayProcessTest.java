@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway's users, limits and stop. Key {@code b} is in group 0, and {@code a} in group 1. */
 class GatewayProcessTest {
@@ -94,30 +93,30 @@ class GatewayProcessTest {
 
   /** With one group, only the gateway's watermark shows the rollback. */
   @Test
-  @ExpectedToFail(
-      value = "force-recover refuses a group that serves, and no other command accepts the loss",
-      withExceptions = AssertionError.class)
   void rolledBackGroupIsServedOnceTheOperatorAcceptsTheLoss() throws Exception {
     LocalCluster cluster = startCluster(1, Cli.getLauncher());
-    TextConnection client = connect(cluster.startGateway("--timeout=1m"));
+    ServerProcess gateway = cluster.startGateway("--timeout=1m");
+    TextConnection client = connect(gateway);
     for (MemberName member : cluster.getLocalNames()) {
       Path copy = cluster.getVolumes().copyVolume(cluster.getProcess(member));
       cluster.getVolumes().attachVolume(member, copy);
     }
     assertThat(client.call("SET b lost")).isEqualTo("OK");
+    TextConnection subscriber = connect(gateway);
+    assertThat(subscriber.call("SUBSCRIBE news")).isEqualTo("[subscribe, news, 1]");
     cluster.killAll();
     cluster.startAll();
     cluster.waitUntilHealthy();
+    assertThatThrownBy(subscriber::readReply).hasMessageContaining("closed the connection");
+    assertThat(client.call("RJ.ACCEPTLOSS")).startsWith("NOPERM");
     assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
 
-    Cli.Result result =
-        Cli.run(
-            "force-recover",
-            "--config=" + cluster.getConfig().getFile(),
-            "--group=0",
-            "--accept-data-loss");
+    String password = cluster.getConfig().getSecrets().readPassword(AccessRole.ADMINISTRATOR);
+    assertThat(connect(gateway).sendPipeline("AUTH admin " + password, "RJ.ACCEPTLOSS"))
+        .containsOnly("OK");
 
-    assertThat(client.call("EXISTS b")).as(result.toString()).isEqualTo("0");
+    assertThat(client.call("EXISTS b")).isEqualTo("0");
+    assertThat(client.call("SUBSCRIBE news")).isEqualTo("[subscribe, news, 1]");
   }
 
   @Test

@@ -2,7 +2,8 @@ package io.rejoindb.frontend.pipeline;
 
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.records.request.Request;
-import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Counts a connection's blocked calls in a row to which the client has not reacted. The count only
@@ -19,7 +20,9 @@ final class BlockedCalls {
   private final ResendDetector resends;
 
   private int count;
-  private ResendDetector.@Nullable Fingerprint expectedResend;
+
+  /** One for each call of the count. The connection's next call can arrive before the resend. */
+  private final Set<ResendDetector.Fingerprint> expectedResends = new HashSet<>(0);
 
   BlockedCalls(ClientSession session, ResendDetector resends) {
     this.session = session;
@@ -28,10 +31,10 @@ final class BlockedCalls {
 
   /** Takes the first blocked request of a call whose resend may come on another connection. */
   void expectResend(Request request) {
-    if (finishSearch()) {
-      count = 0;
+    if (expectedResends.stream().anyMatch(expected -> resends.wasResent(session, expected))) {
+      reset();
     }
-    expectedResend = resends.startSearch(session, request);
+    expectedResends.add(resends.startSearch(session, request));
   }
 
   void countCall() {
@@ -40,7 +43,8 @@ final class BlockedCalls {
 
   /** Must also be called when the connection closes. */
   void reset() {
-    finishSearch();
+    expectedResends.forEach(expected -> resends.endSearch(session, expected));
+    expectedResends.clear();
     count = 0;
   }
 
@@ -59,11 +63,5 @@ final class BlockedCalls {
 
   boolean isLimitExceeded() {
     return count > MAX_COUNT;
-  }
-
-  private boolean finishSearch() {
-    boolean isResent = expectedResend != null && resends.finishSearch(session, expectedResend);
-    expectedResend = null;
-    return isResent;
   }
 }

@@ -271,11 +271,8 @@ public final class PipelineOrder {
    */
   private Reply blockRequest(
       RecordExchange request, int slot, Reply error, boolean areAllSlotsBlocked) {
-    if (!state.isBlocked() && getRefusalEnd() == RefusalEnd.NEXT_CALL) {
-      blockedCalls.expectResend(request.getRequest());
-    }
-    if (!state.isBlocked() && (getRefusalEnd() == RefusalEnd.NEXT_CALL || requiresBoundary())) {
-      blockedCalls.countCall();
+    if (!state.isBlocked() && !abort.isStarted()) {
+      countBlockedCall(request);
     }
     if (blockedCalls.isLimitExceeded()
         || (getRefusalEnd() == RefusalEnd.NEXT_CALL && !isProofExpected(error))) {
@@ -299,6 +296,15 @@ public final class PipelineOrder {
       connection.getSession().quit();
     }
     return error;
+  }
+
+  private void countBlockedCall(RecordExchange firstRequest) {
+    if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
+      blockedCalls.expectResend(firstRequest.getRequest());
+      blockedCalls.countCall();
+    } else if (requiresBoundary()) {
+      blockedCalls.countCall();
+    }
   }
 
   /**

@@ -3,6 +3,7 @@ package io.rejoindb.frontend.pipeline;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.records.request.Request;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -20,10 +21,10 @@ public final class ResendDetector {
     }
   }
 
-  /** Has at most one entry for each connection. */
+  /** Has a few entries for each connection. */
   private final ConcurrentHashMap<Fingerprint, Long> blockingSessionIds = new ConcurrentHashMap<>();
 
-  /** Starts to look for a resend of {@code request}, until {@link #finishSearch}. */
+  /** Starts to look for a resend of {@code request}, until {@link #endSearch}. */
   Fingerprint startSearch(ClientSession session, Request request) {
     Fingerprint fingerprint = Fingerprint.of(session, request);
     blockingSessionIds.put(fingerprint, session.getId());
@@ -31,8 +32,12 @@ public final class ResendDetector {
   }
 
   /** Returns whether another connection has received the request since {@link #startSearch}. */
-  boolean finishSearch(ClientSession session, Fingerprint fingerprint) {
-    return !blockingSessionIds.remove(fingerprint, session.getId());
+  boolean wasResent(ClientSession session, Fingerprint fingerprint) {
+    return !Objects.equals(blockingSessionIds.get(fingerprint), session.getId());
+  }
+
+  void endSearch(ClientSession session, Fingerprint fingerprint) {
+    blockingSessionIds.remove(fingerprint, session.getId());
   }
 
   void recordRequest(ClientSession session, Request request) {

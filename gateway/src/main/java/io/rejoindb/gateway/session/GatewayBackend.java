@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.client.RoutingEngine;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
@@ -140,7 +141,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
 
   private Waiter createWaiter(Runnable onWake) {
     return new RemoteWaiter(
-        engines.getEngine(session.findCredential(), session.getVersion()),
+        getEngine(),
         planner,
         request -> new PlannedExchange(request, selectUpstream(), null),
         onWake);
@@ -254,6 +255,10 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
 
   GatewaySettings getSettings() {
     return settings;
+  }
+
+  RoutingEngine getEngine() {
+    return engines.getEngine(session.findCredential(), session.getVersion());
   }
 
   RequestPlanner getPlanner() {

@@ -40,6 +40,8 @@ final class GatewayCommands {
                           2,
                           LocalCommand.Kind.NO_TRANSACTION,
                           GatewayCommands::executeSelect),
+                      LocalCommand.create("rj.acceptloss", 1, GatewayCommands::executeAcceptLoss)
+                          .requireAdministrator(),
                       LocalCommand.create("cluster", -2, (_, _) -> NO_CLUSTER),
                       LocalCommand.create("asking", 1, (_, _) -> NO_CLUSTER),
                       LocalCommand.createNoOp("readonly", 1),
@@ -50,7 +52,6 @@ final class GatewayCommands {
                           (_, _) ->
                               Reply.array(Reply.bulk("master"), Reply.integer(0), Reply.array())),
                       // No function can be loaded, so none is left afterwards.
-
                       LocalCommand.createNoOp("function|flush", -2)))
               .toList());
 
@@ -71,6 +72,11 @@ final class GatewayCommands {
     int databaseCount = client.getSettings().namespace() == null ? 1 : Namespace.DATABASE_COUNT;
     return ServerReplies.getParameters(
         arguments, Map.of("cluster-enabled", "no", "databases", Integer.toString(databaseCount)));
+  }
+
+  private static Reply executeAcceptLoss(GatewayBackend client, LocalArguments arguments) {
+    client.getEngine().clearWatermarks();
+    return Reply.OK;
   }
 
   private static Reply executeSelect(GatewayBackend client, LocalArguments arguments) {
