@@ -102,6 +102,8 @@ Each remaining hole came from a rule that ended in an execution. These rules now
   That connection then costs its calls up to three round trips. The first three calls in a row are answered without the pause of 100 ms.
 
 The limit of eight calls is left for clients without cluster mode, and ends in an abort. A first plan took any `ASKING` from the same host as the reaction, but a pipeline's commands are resent without one.
+Two further mistakes each failed one call with the real library. Looking only for the last call's resend reached the limit in one of twelve runs, presumably because the connection's next call arrives before that resend.
+And restarting with `ASK` after each resend never shifted the turn of a pool with two blocked connections among four, which by the source explains a call that used up its 16 attempts.
 
 **ioredis.** The earlier attempts looked for a proof that the client has *read* the error. A proof that the pipeline has *ended* suffices, and the library writes each pipeline at once, so any command that it adds is one.
 It sends `READONLY` or `READWRITE` whenever it learns of a new role, so a leader change costs nothing. After a refusal, `BoundaryProbe` provokes `ASKING`, and fails the probed command's resend.

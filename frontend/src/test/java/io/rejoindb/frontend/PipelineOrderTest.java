@@ -355,6 +355,19 @@ class PipelineOrderTest extends FrontendTestBase {
     }
   }
 
+  @Test
+  void redisPyGetsTryAgainAfterAskAlthoughItHasResentTheRequest() throws IOException {
+    redirectRedisPyWrite();
+    acquireAllSlots();
+    assertThat(client.call("INCR a")).startsWith("-ASK");
+
+    try (var otherClient = server.connect()) {
+      otherClient.callAll(REDIS_PY_HANDSHAKE, "INCR a");
+    }
+
+    assertThat(client.call("INCR a")).startsWith("-TRYAGAIN");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void transactionOfRedisPyStartsACall(boolean isWatched) throws IOException {

@@ -20,6 +20,7 @@ final class BlockedCalls {
   private final ResendDetector resends;
 
   private int count;
+  private boolean isAskDue;
 
   /** One for each call of the count. The connection's next call can arrive before the resend. */
   private final Set<ResendDetector.Fingerprint> expectedResends = new HashSet<>(0);
@@ -32,17 +33,23 @@ final class BlockedCalls {
   /** Takes the first blocked request of a call whose resend may come on another connection. */
   void expectResend(Request request) {
     if (expectedResends.stream().anyMatch(expected -> resends.wasResent(session, expected))) {
-      reset();
+      restartCount();
     }
     expectedResends.add(resends.startSearch(session, request));
   }
 
   void countCall() {
     count++;
+    isAskDue = !isAskDue;
   }
 
   /** Must also be called when the connection closes. */
   void reset() {
+    restartCount();
+    isAskDue = false;
+  }
+
+  private void restartCount() {
     expectedResends.forEach(expected -> resends.endSearch(session, expected));
     expectedResends.clear();
     count = 0;
@@ -54,11 +61,11 @@ final class BlockedCalls {
 
   /**
    * Returns whether the current call gets {@code TRYAGAIN} instead of {@code ASK}. The asyncio
-   * client of redis-py takes its connections in turn, so with two of them every {@code ASKING}
-   * would go to the other one, and every resend to this one.
+   * client of redis-py takes its connections in turn, so with an even number of them no {@code
+   * ASKING} would reach this one, and every resend could.
    */
   boolean isTryAgainDue() {
-    return count % 2 == 0;
+    return !isAskDue;
   }
 
   boolean isLimitExceeded() {
