@@ -185,15 +185,15 @@ final class MessageReader {
             slot,
             false,
             createListener(reply -> {
-                  searchedGroups.remove(groupHint);
-                  MessageStart start =
-                      reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
-                  if (start == null
-                      || !start.servedSlots().get(slot)
-                      || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
-                    scheduleSearch();
-                  }
-                }));
+              searchedGroups.remove(groupHint);
+              MessageStart start =
+                  reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
+              if (start == null
+                  || !start.servedSlots().get(slot)
+                  || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
+                scheduleSearch();
+              }
+            }));
   }
 
   /** Starts to read a group that has got a slot after {@code sinceNanos}, and may have lost it. */
@@ -217,14 +217,14 @@ final class MessageReader {
         encodeStart(slot, groupId, startNanos - sinceNanos),
         slot,
         groupId,
-            createListener(reply -> {
-              if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
-                handoffNanosByGroup.remove(groupId);
-              } else if (reply instanceof Reply.SimpleError
-                  || !tryAddGroup(MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
-                schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
-              }
-            }));
+        createListener(reply -> {
+          if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
+            handoffNanosByGroup.remove(groupId);
+          } else if (reply instanceof Reply.SimpleError
+              || !tryAddGroup(MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
+            schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
+          }
+        }));
   }
 
   /**

@@ -7,8 +7,8 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Watermark;
-import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.consensus.status.FollowerStatus;
+import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param servedSeats the group's seats if this replica is the serving leader, else empty
  * @param silentNames the holders of those seats that do not answer this leader
  */
-public record OwnStatus(@Nullable Watermark watermark, Term term, List<Seat> servedSeats, Set<MemberName> silentNames) {
+public record OwnStatus(
+    @Nullable Watermark watermark, Term term, List<Seat> servedSeats, Set<MemberName> silentNames) {
   /** The status of a process that runs no core on its own volume. */
   public static final OwnStatus NONE = new OwnStatus(null, Term.ZERO, List.of());
 
@@ -37,7 +38,8 @@ public record OwnStatus(@Nullable Watermark watermark, Term term, List<Seat> ser
     MembershipEntry membership = status.membership();
     List<Seat> seats =
         status.serving() && membership != null ? membership.membership().seats() : List.of();
-    Set<MemberName> silentNames = seats.stream().map(Seat::name).collect(toCollection(HashSet::new));
+    Set<MemberName> silentNames =
+        seats.stream().map(Seat::name).collect(toCollection(HashSet::new));
     status.followers().stream()
         .filter(FollowerStatus::responsive)
         .forEach(follower -> silentNames.remove(follower.peer().name()));

@@ -171,7 +171,9 @@ class StockClientsTest {
     var commands = killLeaderOfConnection(_ -> 1);
 
     // It is rerouted to group 0, which owns the slot of its pattern.
-    assertThatThrownBy(() -> commands.keysLegacy("*")).isInstanceOf(RedisException.class).hasMessageContaining("may have rerouted");
+    assertThatThrownBy(() -> commands.keysLegacy("*"))
+        .isInstanceOf(RedisException.class)
+        .hasMessageContaining("may have rerouted");
   }
 
   @Test

@@ -34,7 +34,11 @@ public final class TopologyReplies {
 
   /** All that a group's part of a reply depends on. The leader is the first member. */
   private record GroupState(
-      GroupId group, Term term, List<SlotRange> ranges, List<MemberAddress> members, List<MemberName> lostLeaderNames) {}
+      GroupId group,
+      Term term,
+      List<SlotRange> ranges,
+      List<MemberAddress> members,
+      List<MemberName> lostLeaderNames) {}
 
   private record SlotsEntry(int firstSlot, Reply reply) {}
 
@@ -82,7 +86,9 @@ public final class TopologyReplies {
     return nodes.getReply();
   }
 
-  /** Lettuce keeps the commands for a closed connection until it reopens, or its node is omitted. */
+  /**
+   * Lettuce keeps the commands for a closed connection until it reopens, or its node is omitted.
+   */
   public Reply getNodesWithoutLostLeaders() {
     return nodesWithoutLostLeaders.getReply();
   }
@@ -257,7 +263,12 @@ public final class TopologyReplies {
     private T getPart(GroupId group, SlotMap slotMap) {
       List<MemberAddress> members = getMembers(group);
       GroupState state =
-          new GroupState(group, topology.getTerm(group), slotMap.getRanges(group), members, topology.getLostLeaders(group).omittedNames());
+          new GroupState(
+              group,
+              topology.getTerm(group),
+              slotMap.getRanges(group),
+              members,
+              topology.getLostLeaders(group).omittedNames());
       Part<T> part = parts.get(group);
       if (part == null || !part.state().equals(state)) {
         part = new Part<>(state, partBuilder.apply(state));

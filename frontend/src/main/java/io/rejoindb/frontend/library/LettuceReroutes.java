@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * topology. It would take their replies for those of that node's group.
  *
  * <p>It moves them to its default connection, which leads to an arbitrary node, starts with {@code
- * CLUSTER MYID}, and never carries a key. But the {@code KEYS} of version 6 goes to the owner of its
- * pattern's slot, where it looks like any other.
+ * CLUSTER MYID}, and never carries a key. But the {@code KEYS} of version 6 goes to the owner of
+ * its pattern's slot, where it looks like any other.
  */
 public final class LettuceReroutes {
   private static final Reply UNKNOWN_GROUP_ERROR =

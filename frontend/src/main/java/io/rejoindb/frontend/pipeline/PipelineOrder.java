@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  *       until a command proves that a new call has started; see {@link #tryStartCall}. Behind a
  *       refusal, a {@link ProtocolAbort} ends the connection.
  *   <li>{@code NEXT_BOUNDARY}: blocked requests fail until a command proves that the pipeline has
- *       ended; see {@link #recordBoundary} and {@link BoundaryProbe}. Only the redirection of a slot
- *       to another group is forgotten at the pause.
+ *       ended; see {@link #recordBoundary} and {@link BoundaryProbe}. Only the redirection of a
+ *       slot to another group is forgotten at the pause.
  * </ul>
  *
  * <p>A client that sends no proof is aborted after some {@link BlockedCalls}.
@@ -105,7 +105,8 @@ public final class PipelineOrder {
   /** Whether a write has got an error that libraries report, so that no later one may be resent. */
   private boolean hasReportedRefusal;
 
-  public PipelineOrder(Connection connection, RequestSequence sequence, Client client, ResendDetector resends) {
+  public PipelineOrder(
+      Connection connection, RequestSequence sequence, Client client, ResendDetector resends) {
     this.connection = connection;
     this.sequence = sequence;
     this.client = client;
@@ -151,8 +152,8 @@ public final class PipelineOrder {
   }
 
   /**
-   * Takes a {@code READONLY} or {@code READWRITE}. ioredis sends these when it learns of a change of
-   * this replica's role. It writes each pipeline at once, so they cannot be inside one.
+   * Takes a {@code READONLY} or {@code READWRITE}. ioredis sends these when it learns of a change
+   * of this replica's role. It writes each pipeline at once, so they cannot be inside one.
    */
   public void recordBoundary() {
     // Behind such an error no write is in flight, so only a held one could yet pass it.

@@ -11,9 +11,9 @@ import io.rejoindb.resp.RespVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes redis-py or ioredis fail its unanswered commands and close the connection, by a malformed reply. If
- * the server closed it, the library would resend them. The connection therefore stays open, and
- * executes no further write. See journal/client-profiles.md.
+ * Makes redis-py or ioredis fail its unanswered commands and close the connection, by a malformed
+ * reply. If the server closed it, the library would resend them. The connection therefore stays
+ * open, and executes no further write. See journal/client-profiles.md.
  */
 final class ProtocolAbort {
   /** The result of each write from the start of the abort on. */

@@ -49,7 +49,8 @@ public final class ClientState
   private boolean acceptsFeedProgress;
   private boolean hasForwardedRequest;
 
-  public ClientState(Connection connection, FrontendContext context, BooleanSupplier hasHeldRequests) {
+  public ClientState(
+      Connection connection, FrontendContext context, BooleanSupplier hasHeldRequests) {
     this.hasHeldRequests = hasHeldRequests;
     this.context = context;
     this.connection = connection;

@@ -99,7 +99,8 @@ public final class GroupLinks implements MovePort {
   void publishClaims(GroupId group, List<SlotClaim> claims) {
     MemberAddress leader = new MemberAddress(layout.getMemberName(group, 0), OTHER_GROUP_ADDRESS);
     GroupView view =
-        new GroupView(group, ++viewCount, 1, Term.ZERO, leader, List.of(leader), claims, LostLeaders.NONE);
+        new GroupView(
+            group, ++viewCount, 1, Term.ZERO, leader, List.of(leader), claims, LostLeaders.NONE);
 
     hostsByGroup.forEach((other, hosts) -> {
       if (!other.equals(group)) {
