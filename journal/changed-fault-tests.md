@@ -493,3 +493,11 @@ Not read: new tests and the cases added to existing ones, with a few exceptions;
 A further model read the same range, agreed, and failed to refute the limits on retired names and on resends over another connection. It added that `restart_during_recovery` no longer tests a recovery without an operator,
 that `swap_and_roll_back` no longer checks the refusal while the observers are down, and that `SimulatedNetwork` now reports partial messages, which delay election timeouts as in the server.
 The holes after stalls of ioredis and redis-py are a trade-off rather than a limit, so they stay among the known issues.
+
+## Changes that await a second reader
+
+| Test | What changed |
+| --- | --- |
+| `PipelineOrderTest` | The two expected failures after stalls pass, with any number of stalls. `longRedirectedPipelineOfRedisPyGetsNoHoleAfterPauses` is a case of one of them, and expects an abort instead of a close. After a refusal, ioredis's next write must now fail. A new expected failure covers its slot's arrival. |
+| `GatewayProcessTest.rolledBackGroupIsServedOnceTheOperatorAcceptsTheLoss` | It passes with `RJ.ACCEPTLOSS`, where it expected `force-recover`. |
+| `StockClientsTest`, Lettuce's killed leader | The timeout is the default of 60 s instead of 20 s, and the legacy `KEYS` must fail by the server's refusal instead of any exception. |

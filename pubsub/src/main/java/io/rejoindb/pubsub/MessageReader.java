@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -118,19 +117,6 @@ final class MessageReader {
     }
   }
 
-  /** A rollback is a gap. It ends all subscriptions, so later ones need not see it. */
-  private Consumer<Reply> createListener(Consumer<Reply> replyHandler) {
-    return reply ->
-        runUnlessClosed(() -> {
-          if (hasCode(reply, "ROLLEDBACK")) {
-            engine.clearWatermarks();
-            listener.onGap();
-          } else {
-            replyHandler.accept(reply);
-          }
-        });
-  }
-
   private void runTick() {
     schedule(TICK_NANOS, this::runTick);
     readersByGroup.values().forEach(GroupReader::read);
@@ -184,16 +170,17 @@ final class MessageReader {
             encodeStart(slot, ANY_GROUP, startNanos - sinceNanos),
             slot,
             false,
-            createListener(reply -> {
-              searchedGroups.remove(groupHint);
-              MessageStart start =
-                  reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
-              if (start == null
-                  || !start.servedSlots().get(slot)
-                  || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
-                scheduleSearch();
-              }
-            }));
+            reply ->
+                runUnlessClosed(() -> {
+                  searchedGroups.remove(groupHint);
+                  MessageStart start =
+                      reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
+                  if (start == null
+                      || !start.servedSlots().get(slot)
+                      || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
+                    scheduleSearch();
+                  }
+                }));
   }
 
   /** Starts to read a group that has got a slot after {@code sinceNanos}, and may have lost it. */
@@ -217,14 +204,15 @@ final class MessageReader {
         encodeStart(slot, groupId, startNanos - sinceNanos),
         slot,
         groupId,
-        createListener(reply -> {
-          if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
-            handoffNanosByGroup.remove(groupId);
-          } else if (reply instanceof Reply.SimpleError
-              || !tryAddGroup(MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
-            schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
-          }
-        }));
+        reply ->
+            runUnlessClosed(() -> {
+              if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
+                handoffNanosByGroup.remove(groupId);
+              } else if (reply instanceof Reply.SimpleError
+                  || !tryAddGroup(MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
+                schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
+              }
+            }));
   }
 
   /**
@@ -342,7 +330,7 @@ final class MessageReader {
               encodeWord(wakeId)),
           slot,
           groupId,
-          createListener(reply -> finishRead(startNanos, reply)));
+          reply -> runUnlessClosed(() -> finishRead(startNanos, reply)));
     }
 
     private void finishRead(long startNanos, Reply reply) {
@@ -351,7 +339,9 @@ final class MessageReader {
       if (isRemoved && isDrained) {
         engine.removeWaiter(wakeId);
         readersByGroup.remove(groupId);
-      } else if (isRemoved || hasCode(reply, MessageBatch.GAP_CODE)) {
+      } else if (isRemoved
+          || hasCode(reply, MessageBatch.GAP_CODE)
+          || hasCode(reply, "ROLLEDBACK")) {
         listener.onGap();
       } else if (reply instanceof Reply.SimpleError) {
         // A ballot may give its slots to another group while it is down.

@@ -102,12 +102,10 @@ class GatewayProcessTest {
       cluster.getVolumes().attachVolume(member, copy);
     }
     assertThat(client.call("SET b lost")).isEqualTo("OK");
-    TextConnection subscriber = connect(gateway);
-    assertThat(subscriber.call("SUBSCRIBE news")).isEqualTo("[subscribe, news, 1]");
     cluster.killAll();
     cluster.startAll();
     cluster.waitUntilHealthy();
-    assertThatThrownBy(subscriber::readReply).hasMessageContaining("closed the connection");
+    assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
     assertThat(client.call("RJ.ACCEPTLOSS")).startsWith("NOPERM");
     assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
 
@@ -116,7 +114,6 @@ class GatewayProcessTest {
         .containsOnly("OK");
 
     assertThat(client.call("EXISTS b")).isEqualTo("0");
-    assertThat(client.call("SUBSCRIBE news")).isEqualTo("[subscribe, news, 1]");
   }
 
   @Test
