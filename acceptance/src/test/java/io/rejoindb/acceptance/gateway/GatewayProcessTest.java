@@ -106,12 +106,14 @@ class GatewayProcessTest {
     cluster.startAll();
     cluster.waitUntilHealthy();
     assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
-    assertThat(client.call("RJ.ACCEPTLOSS")).startsWith("NOPERM");
-    assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
 
-    String password = cluster.getConfig().getSecrets().readPassword(AccessRole.ADMINISTRATOR);
-    assertThat(connect(gateway).sendPipeline("AUTH admin " + password, "RJ.ACCEPTLOSS"))
-        .containsOnly("OK");
+    var secrets = cluster.getConfig().getSecrets();
+    TextConnection operator = connect(gateway);
+    operator.call("AUTH application " + secrets.readPassword(AccessRole.APPLICATION));
+    assertThat(operator.call("RJ.ACCEPTLOSS")).startsWith("NOPERM");
+    assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
+    operator.call("AUTH admin " + secrets.readPassword(AccessRole.ADMINISTRATOR));
+    assertThat(operator.call("RJ.ACCEPTLOSS")).isEqualTo("OK");
 
     assertThat(client.call("EXISTS b")).isEqualTo("0");
   }
