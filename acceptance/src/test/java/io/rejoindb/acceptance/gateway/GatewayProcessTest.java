@@ -112,7 +112,7 @@ class GatewayProcessTest {
     operator.call("AUTH application " + secrets.readPassword(AccessRole.APPLICATION));
     assertThat(operator.call("RJ.ACCEPTLOSS")).startsWith("NOPERM");
     assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
-    operator.call("AUTH admin " + secrets.readPassword(AccessRole.ADMINISTRATOR));
+    operator.call("AUTH administrator " + secrets.readPassword(AccessRole.ADMINISTRATOR));
     assertThat(operator.call("RJ.ACCEPTLOSS")).isEqualTo("OK");
 
     assertThat(client.call("EXISTS b")).isEqualTo("0");
