@@ -501,3 +501,23 @@ The holes after stalls of ioredis and redis-py are a trade-off rather than a lim
 | `PipelineOrderTest` | The two expected failures after stalls pass, with any number of stalls. `longRedirectedPipelineOfRedisPyGetsNoHoleAfterPauses` is a case of one of them, and expects an abort instead of a close. After a refusal, ioredis's next write must now fail. A new expected failure covers its slot's arrival. |
 | `GatewayProcessTest.rolledBackGroupIsServedOnceTheOperatorAcceptsTheLoss` | It passes with `RJ.ACCEPTLOSS`, where it expected `force-recover`. |
 | `StockClientsTest`, Lettuce's killed leader | The timeout is the default of 60 s instead of 20 s, and the legacy `KEYS` must fail by the server's refusal instead of any exception. |
+
+## Remedies
+
+These apply the table of weaker checks above.
+
+| Check | Change | What it found |
+| --- | --- | --- |
+| The controller's `MachineFaults` | If the group does not converge, `SiteOperator` removes one known cause for one member, and convergence is required again, in all episodes. Any other wait fails the seed. A run also ends beyond the bound if three seats' volumes are lost, one of them while detached. | With only the two intended causes, 15 of about 2,700 seeds failed. The old check had hidden [two further waits](../docs/controller.md#when-it-needs-an-operator) on Kubernetes, now expected failures, and [a retirement of a member with a seat](controller.md), now fixed. Then 5,000 seeds passed: 235 ended beyond the bound, and the causes occurred in 95, 96, 26 and 5. |
+| The audit's `restart_during_recovery` | It kills members when a log shows a Prepare, repeats the declarations, and requires a kill before the first voter is proven. It does so once without an operator, and once with two outdated volumes. | Nothing, in one run of each configuration |
+| The audit's `swap_and_roll_back` | It requires a refusal while the observers are down, and after their start. The missing volumes alone would explain that, so the new `restart_without_observers` has only that cause. | Nothing, in runs of two and three configurations |
+| Mutants with auxiliary patches | Each of the nine scenarios must pass with only those patches. | Nothing |
+| `RestoresAreExact`: epochs | It subtracts only the largest clock error of the group that has the restored copy. | Nothing in 5,000 seeds of `BACKUPS`. Seeds 77048 and 1003792 of 00669617 still pass. |
+| `ClientConnection.onClosed` | The history of the process's volume must have acquired the slot after the write was sent. | Nothing in the same 5,000 seeds. Seeds 97719, 1006606 and 1026143 of 00669617 still pass. |
+| `missingSegmentSyncIsDetected` | New. Without only the segment's sync, a seed must break `CrashesCorruptNothing`. | Nothing |
+| `GroupArchiverTest` | A new case expects `GAP: slots … have no single owner` after a second, and not before. | Nothing |
+| `PreviousClientTest` | New. The Java client of 0.2.0 counts through two slot moves, and from a start after them. | Nothing |
+
+One check became looser, because it was wrong. `RestoresAreExact` dated a write by its entry's append, but the promise is about when it was sent.
+In seed 30155404 of 69423984, the clocks disagreed, and an entry was built at 3.497 s with exactly that upper bound. The core thread stalled, and appended it at 3.529 s, so a restore to 2.499 s seemed 30 ms too late.
+The check now takes the time at which the entry was built, which still follows the sending of all its writes. The 5,000 seeds above ran before this change.

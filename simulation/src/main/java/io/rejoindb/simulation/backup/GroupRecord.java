@@ -14,7 +14,6 @@ import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Observer;
 import io.rejoindb.simulation.host.ProcessClocks;
-import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Slot;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Violation;
@@ -47,6 +46,7 @@ final class GroupRecord implements Observer {
   private final List<SlotRange> initialSlots;
   private final Map<Slot, LogEntry> entries = new HashMap<>();
   private final Map<Proposal, Long> proposalMillis = new HashMap<>();
+  private final Map<Long, Long> buildMillisByWriteId = new HashMap<>();
   private final List<Acknowledgement> acknowledgements = new ArrayList<>();
   private final List<ServingStart> servingStarts = new ArrayList<>();
 
@@ -70,8 +70,8 @@ final class GroupRecord implements Observer {
   }
 
   /**
-   * Returns when the entry was proposed, by its group's clock. It is 0 if its leader was paused,
-   * which may have been after the execution.
+   * Returns when the entry was built, by its group's clock. It is 0 if its leader was paused, which
+   * may have been after the execution.
    */
   long getProposalMillis(HistoryId historyId, LogPosition position) {
     return proposalMillis.getOrDefault(new Proposal(historyId, position), 0L);
@@ -109,14 +109,24 @@ final class GroupRecord implements Observer {
   }
 
   @Override
+  public void onEntryBuilt(CoreHost core, ClientRequest write) {
+    buildMillisByWriteId.put(write.getId(), readGroupMillis(core));
+  }
+
+  @Override
   public void onEntriesAppended(CoreHost core, HistoryId history, List<LogEntry> appended) {
-    ReplicaProcess process = core.getProcess();
-    long timeMillis =
-        process.hasBeenPaused() || core.getSession() == null
-            ? 0
-            : process.getClocks().getCorrectUnixTime() / MILLISECOND;
-    appended.forEach(
-        entry -> proposalMillis.putIfAbsent(new Proposal(history, entry.position()), timeMillis));
+    boolean isTimeKnown = !core.getProcess().hasBeenPaused() && core.getSession() != null;
+    for (LogEntry entry : appended) {
+      long timeMillis =
+          buildMillisByWriteId.getOrDefault(
+              ClientRequest.findWriteId(entry), readGroupMillis(core));
+      proposalMillis.putIfAbsent(
+          new Proposal(history, entry.position()), isTimeKnown ? timeMillis : 0);
+    }
+  }
+
+  private static long readGroupMillis(CoreHost core) {
+    return core.getProcess().getClocks().getCorrectUnixTime() / MILLISECOND;
   }
 
   @Override

@@ -71,6 +71,9 @@ public interface Observer {
   /** The state machine was opened, installed or advanced. */
   default void onStoreChanged(CoreHost core, HistoryId history, LogIndex index, long digest) {}
 
+  /** The request path has executed the commands of {@code write}, and hands it to the core. */
+  default void onEntryBuilt(CoreHost core, ClientRequest write) {}
+
   default void onWriteAcknowledged(CoreHost core, ClientRequest write, LogPosition position) {}
 
   /** A command of a client, rather than an entry of the leader's own, has changed the records. */

@@ -116,6 +116,7 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   public void propose(ServingSession session, byte[] payload, ProposalCallback callback) {
     CoreHost target = requireNonNull(core);
     ClientRequest write = cluster.createRequest(target, session);
+    cluster.notifyObservers(observer -> observer.onEntryBuilt(target, write));
     Long previousId = lastWriteIds.put(session, write.getId());
     listener.onEntryProposed(
         new ProposedEntry(
