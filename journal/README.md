@@ -128,6 +128,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 
 - [simulator](simulator.md): The simulator and its fault mix
 - [changed-fault-tests](changed-fault-tests.md): A second reader's verdict on each changed fault test
+- [test-time](test-time.md): Shorter searches for mutants, and a quick tier without the order of the modules
 - [simulation-findings](simulation-findings.md): What it found in the protocol
 - [simulated-request-path](simulated-request-path.md): What it found in the request path
 - [simulated-moves](simulated-moves.md): What it found in slot moves
