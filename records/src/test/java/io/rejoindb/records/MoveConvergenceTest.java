@@ -1,4 +1,6 @@
 package io.rejoindb.records;
+import static io.rejoindb.records.SchedulingTest.createCommands;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +65,34 @@ class MoveConvergenceTest {
     startMove();
     runRoundsUntilMoved(() -> writer.sendWrites(SATURATING_WRITE_COUNT));
     assertThat(writer.delayedWriteCount).isPositive();
+  }
+
+  @Test
+  void moveFinishesWhileKeysAreAppendedAheadOfItsScan() {
+    AtomicInteger keyCount = new AtomicInteger();
+    Runnable appendKeys =
+        () -> {
+          source.replica.start(createCommands(30, _ -> "SET {t}z%06d %s".formatted(keyCount.incrementAndGet(), VALUE)));
+          source.replica.runUntilIdle();
+        };
+    appendKeys.run();
+    startMove();
+
+    runRoundsUntilMoved(appendKeys);
+  }
+
+  @Test
+  void moveFinishesWhileTokensAreAddedAheadOfItsScan() {
+    AtomicInteger tokenCount = new AtomicInteger();
+    Runnable addTokens =
+        () -> {
+          source.replica.start(createCommands(1500, _ -> "RJ.ONCE {t}n %08d INCR {t}n".formatted(tokenCount.incrementAndGet())));
+          source.replica.runUntilIdle();
+        };
+    addTokens.run();
+    startMove();
+
+    runRoundsUntilMoved(addTokens);
   }
 
   @Test

@@ -58,15 +58,23 @@ class SlotSizesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A large value late in a sample is multiplied by the unread share of its slot",
-      withExceptions = AssertionError.class)
   void largeValueAtTheEndOfASampleDoesNotInflateItsSlot() {
     for (int index = 0; index < 1000; index++) {
       group.call("SET {a}%03d %s".formatted(index, "x".repeat(index == 12 ? 1 << 20 : 100)));
     }
 
     assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT)).isLessThan(2L << 20);
+  }
+
+  @Test
+  void commonLargeValuesCountAlthoughTheSampleHasOnlyOne() {
+    int largeValueBytes = 256 << 10;
+    for (int index = 0; index < 1000; index++) {
+      group.call("SET {a}%03d %s".formatted(index, "x".repeat(index % 50 == 12 ? largeValueBytes : 100)));
+    }
+    long blobBytes = 20L * largeValueBytes;
+
+    assertThat(measureSlots(0, blobBytes).getSizeBytes(FIRST_SLOT) - blobBytes).isBetween(0L, 200_000L);
   }
 
   private void assertSizesWithLargeFirstValues(int largeValueBytes, int refinementBytes) {
@@ -86,11 +94,15 @@ class SlotSizesTest {
   }
 
   private SlotSizes measureSlots(int refinementBytes) {
+    return measureSlots(refinementBytes, 0);
+  }
+
+  private SlotSizes measureSlots(int refinementBytes, long blobBytes) {
     return SlotSizes.measureSlots(
         group.openSnapshot(),
         SlotSet.ALL,
         range -> 700L * group.getRows(range).size(),
-        0,
+        blobBytes,
         refinementBytes);
   }
 }

@@ -41,8 +41,14 @@ public final class SlotSizes {
   /** A smaller difference is within the error of the estimate of the blob files. */
   private static final double MIN_MISSING_BLOB_SHARE = 0.1;
 
-  /** The sums over the first {@code keyCount} records of a {@link Sample}. */
-  private record Prefix(long keyCount, long sizeBytes, long blobBytes) {}
+  /** The sums over {@code keyCount} records of a {@link Sample}. */
+  private record Sums(long keyCount, long sizeBytes, long blobBytes) {
+    static final Sums ZERO = new Sums(0, 0, 0);
+
+    Sums subtract(Sums part) {
+      return new Sums(keyCount - part.keyCount, sizeBytes - part.sizeBytes, blobBytes - part.blobBytes);
+    }
+  }
 
   /** A slot's first records. */
   private static final class Sample {
@@ -62,9 +68,14 @@ public final class SlotSizes {
     long unreadDiskBytes;
 
     /** Up to half of the records. They are counted, but not extrapolated. */
-    Prefix skippedPrefix = new Prefix(0, 0, 0);
+    Sums skippedPrefix = Sums.ZERO;
 
-    Prefix nextSkippedPrefix = skippedPrefix;
+    Sums nextSkippedPrefix = skippedPrefix;
+
+    /** The string after {@link #skippedPrefix} that has the most bytes in blob files. */
+    Sums largestRecord = Sums.ZERO;
+
+    Sums nextLargestRecord = Sums.ZERO;
 
     Sample(int slot) {
       this.slot = slot;
@@ -101,10 +112,26 @@ public final class SlotSizes {
       tableBytes += rowBytes - rowBlobBytes + BLOB_REFERENCE_BYTES;
       // Small fields count too, which can only make the missing bytes too few.
       blobBytes += rowBlobBytes + externalBytes;
+      // The size of the blob files would not show an omitted collection.
+      Sums added = record.getLayout().hasElementRows() ? Sums.ZERO : new Sums(1, rowBytes + externalBytes, rowBlobBytes + externalBytes);
+      largestRecord = added.blobBytes() > largestRecord.blobBytes() ? added : largestRecord;
+      nextLargestRecord = added.blobBytes() > nextLargestRecord.blobBytes() ? added : nextLargestRecord;
       if (Long.bitCount(keyCount) == 1) {
+        largestRecord = nextLargestRecord;
+        nextLargestRecord = Sums.ZERO;
         skippedPrefix = nextSkippedPrefix;
-        nextSkippedPrefix = new Prefix(keyCount, sizeBytes, blobBytes);
+        nextSkippedPrefix = new Sums(keyCount, sizeBytes, blobBytes);
       }
+    }
+
+    /**
+     * Returns the records that stand for the unread ones. A large value that outweighs the others is
+     * omitted: if such values are common, the size of the blob files shows that.
+     */
+    Sums sumExtrapolatedRecords() {
+      Sums later = new Sums(keyCount, sizeBytes, blobBytes).subtract(skippedPrefix);
+      Sums others = later.subtract(largestRecord);
+      return others.keyCount() > 1 && largestRecord.blobBytes() > others.sizeBytes() ? others : later;
     }
   }
 
@@ -173,10 +200,9 @@ public final class SlotSizes {
       }
       long addedCount = Math.max(1, Math.round(keysPerByte * sample.unreadDiskBytes));
       sizes.keyCounts[slot] += addedCount;
-      Prefix skipped = sample.skippedPrefix;
-      long laterCount = sampledCount - skipped.keyCount();
-      sizes.sizeBytes[slot] += (sample.sizeBytes - skipped.sizeBytes()) / laterCount * addedCount;
-      missingBlobBytes -= (sample.blobBytes - skipped.blobBytes()) / laterCount * addedCount;
+      Sums typical = sample.sumExtrapolatedRecords();
+      sizes.sizeBytes[slot] += typical.sizeBytes() / typical.keyCount() * addedCount;
+      missingBlobBytes -= typical.blobBytes() / typical.keyCount() * addedCount;
       // The table bytes decide if no sample has a large value. A slot has at least one unread row.
       blobWeights.put(
           slot,

@@ -140,7 +140,7 @@ final class CopyStream {
           if (hasSentLastBatch) {
             credit.cancel();
           } else {
-            credit.recordAcknowledgement(logBytes, hasAllEntries, nowNanos - startNanos);
+            credit.recordAcknowledgement(logBytes, sizeBytes, hasAllEntries, nowNanos - startNanos);
           }
           listener.onCopied(sizeBytes);
           if (state.readyFreezeNumber() > 0) {

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** Makes one {@link RowBatch} of committed entries and a snapshot. It runs on a worker. */
 final class RowBatchReader implements EntryVisitor {
   /** The scan keeps up with the changes of a batch, up to this multiple of its usual size. */
-  private static final int MAX_SCAN_FACTOR = 4;
+  private static final int MAX_SCAN_FACTOR = 16;
 
   /** A row or a token costs the target about as much as this many further bytes. */
   private static final int ROW_OVERHEAD_BYTES = 128;
 
   /** Most token rows belong to other slots, and skipping them costs only the source. */
-  private static final int TOKEN_ROW_DISCOUNT = 8;
+  private static final int TOKEN_ROW_DISCOUNT = 32;
 
   private final SlotSet slots;
   private final RowKey startKey;
@@ -42,6 +42,9 @@ final class RowBatchReader implements EntryVisitor {
   private final List<TokenTable.StoredToken> tokens = new ArrayList<>();
   private final List<RowBatch.Row> newRows = new ArrayList<>();
   private long lastVersion;
+
+  /** The cost of the rows that the entries have written ahead of the scan. */
+  private long deferredBytes;
 
   RowBatchReader(SlotSet slots, @Nullable CopyPosition from, long scanBytes) {
     this.scanBytes = scanBytes;
@@ -79,12 +82,14 @@ final class RowBatchReader implements EntryVisitor {
       List<RowRange> ranges = new ArrayList<>(SlotRows.listRanges(slots));
       ranges.add(RowFamily.TOKEN.getRange());
       long changedBytes = changedRows.values().stream().mapToLong(RowBatch.Row::getSizeBytes).sum();
+      // Otherwise rows that are inserted ahead of the scan could keep it from ending.
+      long neededBytes = changedBytes + 2 * deferredBytes;
       nextKey =
           SlotRows.scanRows(
               snapshot,
               ranges,
               startKey,
-              Math.clamp(changedBytes, scanBytes, MAX_SCAN_FACTOR * scanBytes),
+              Math.clamp(neededBytes, scanBytes, MAX_SCAN_FACTOR * scanBytes),
               this::addScannedRow);
     }
     return new RowBatch(
@@ -105,13 +110,21 @@ final class RowBatchReader implements EntryVisitor {
     if (key.equals(IndexKeys.CATALOG)) {
       changedRows.put(key, new RowBatch.Row(key, value));
     }
-    if (key.compareTo(startKey) >= 0) {
-      return;
-    }
+    boolean isScanned = key.compareTo(startKey) < 0;
     if (isTokenRow(key) && value != null) {
-      tokens.addAll(SlotRows.listTokens(key, value, slots));
+      List<TokenTable.StoredToken> found = SlotRows.listTokens(key, value, slots);
+      if (isScanned) {
+        tokens.addAll(found);
+      } else {
+        deferredBytes += computeTokenCost(value, found);
+      }
     } else if (SlotRows.isRowOf(slots, key)) {
-      changedRows.put(key, new RowBatch.Row(key, value));
+      RowBatch.Row row = new RowBatch.Row(key, value);
+      if (isScanned) {
+        changedRows.put(key, row);
+      } else {
+        deferredBytes += computeRowCost(row);
+      }
     }
   }
 
@@ -130,10 +143,18 @@ final class RowBatchReader implements EntryVisitor {
   private long addScannedRow(RowKey key, byte[] value) {
     if (!isTokenRow(key)) {
       newRows.add(new RowBatch.Row(key, value));
-      return ROW_OVERHEAD_BYTES + newRows.getLast().getSizeBytes();
+      return computeRowCost(newRows.getLast());
     }
     List<TokenTable.StoredToken> found = SlotRows.listTokens(key, value, slots);
     tokens.addAll(found);
+    return computeTokenCost(value, found);
+  }
+
+  private static long computeRowCost(RowBatch.Row row) {
+    return ROW_OVERHEAD_BYTES + row.getSizeBytes();
+  }
+
+  private static long computeTokenCost(byte[] value, List<TokenTable.StoredToken> found) {
     return (ROW_OVERHEAD_BYTES + value.length) / TOKEN_ROW_DISCOUNT
         + (long) found.size() * ROW_OVERHEAD_BYTES;
   }

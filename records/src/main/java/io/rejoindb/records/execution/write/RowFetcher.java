@@ -106,8 +106,13 @@ final class RowFetcher {
       startFirstTask(queue, requireNonNull(fetches.get(queue)), missedRead, _ -> {});
     } else {
       endFetch(queue);
-      waitingReads.put(queue, missedRead);
-      startWaitingFetches();
+      // Connections keep their fetches while a throttle stops them. The task queues are few.
+      if (queue.hasPriority) {
+        startFetch(queue, missedRead);
+      } else {
+        waitingReads.put(queue, missedRead);
+        startWaitingFetches();
+      }
     }
   }
 
