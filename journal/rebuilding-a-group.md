@@ -67,3 +67,6 @@ The first rule for returning machines also held back a replacement on an empty v
 **New names are chosen instead.** Any rule in the leader must tell a returning machine from a scheduler's new process beside a zombie, and the two send the same messages. Only the scheduler knows which it meant, and a name records that in the log.
 The [controller](controller.md) and the runbook therefore keep a name only if its machine cannot start it again. The scenario `RETURN_REPLACED_MACHINE` passes with a new name and ends in an eviction with the old one,
 and `ControllerTest` boots the old units on real processes. A same-name replacement by hand is still evicted: `ControllerSimulationTest` has that as an expected failure.
+
+A later attempt applied the withdrawn rule only to a volume that shares no generation with the holder's, since the duplicates of `DuplicateProcessTest` are clones and a replacement starts empty. The expected failure then passed.
+It was dropped on reading that a volume forgets its earlier generations at each admission, so that two clones soon share none either. The rule needs an id of the volume's origin in every report.
