@@ -6,7 +6,7 @@
 
 **Cause.** Every I/O error was fatal, even before the other identity copy was read.
 
-**Fix.** `EIO` may be an outage of intact storage on several members, so it never sets data aside. It is repaired where the replacement comes first:
+**Fix.** `EIO` may be an outage of intact storage on several members, so a running member never sets data aside for it. It is repaired where the replacement comes first:
 
 | Unreadable | Repair |
 | --- | --- |
@@ -18,8 +18,11 @@
 That member keeps its identity, its log's end and all its files until a later image is installed, so it does not count against the fault bound.
 If its group has no leader at the error, or [the repair stalls](read-error-repair-waits-for-space.md), it exits with code 4, and the next start uses the data again.
 
-**What remains.** `EIO` in what a start must read still ends every start, and the operator uses an empty volume. That is the newest segment, the spare, the unflushed entries and the store's metadata.
-Without the log's end and the applied state, the member could rejoin only by giving up its data. But only a proven absence or a failed checksum may do that.
+**At a start.** Without the newest segment, the spare, the unflushed entries or the store's metadata, a member can rejoin only by giving up its data. It now does what the runbook told the operator to do (`UnreadableStart`).
+After each failed open it listens as a refused process does. Once three opens have failed, each followed by reports of all other data members that are proven and hear a leader, it sets the data aside.
+A leader alone was rejected as the condition: an outage of two volumes would then use up the fault bound. An error that lasts 10 s on one volume costs a snapshot, and the space of the old data until that is deleted.
+
+**What remains.** A witness exits, and so does a replica while another member is down. The storage layer alone cannot decide.
 Two tests in `DamagedVolumeTest` show the conflict, with `ELOOP` in place of `EIO`. A start sees the same in `anUnreadableSegmentIsCorruption`, which is expected to fail, as in `aTemporarilyUnreadableSegmentGivesUpNothing`.
 
 **Failed attempt.** With a segment's read error reported as corruption, the first of these tests passed and the second failed.

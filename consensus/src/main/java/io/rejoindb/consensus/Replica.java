@@ -1,4 +1,6 @@
 package io.rejoindb.consensus;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.state.PeerTable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -216,6 +218,11 @@ public final class Replica {
         state.isForcing() ? state.getHistory() : state.getDurable().history(),
         member.data == null ? LogPrefix.EMPTY : member.data.log.getCommittedPrefix(),
         member.isProven() && !state.isForcing());
+  }
+
+  /** Returns how many other data members report that they are proven, and hear a leader. */
+  public long countHealthyPeers() {
+    return member.countHealthyPeers();
   }
 
   public ReplicaStatus getStatus() {

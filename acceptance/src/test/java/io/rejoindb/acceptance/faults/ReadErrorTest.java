@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.faults;
 
+import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +65,34 @@ class ReadErrorTest {
     process.waitForEvent("VOLUME_UNREADABLE", TIMEOUT);
     Conditions.waitUntil("an installed image", () -> process.readLog().contains("_INSTALLED "));
     assertNothingLost();
+  }
+
+  @Test
+  void unreadableLogIsSetAsideAtAStartOnlyWhileEveryOtherMemberVotes() throws Exception {
+    MemberName damagedName = members.getLast();
+    MemberName otherName = members.get(1);
+    ServerProcess stopped = cluster.getProcess(damagedName);
+    stopped.stop();
+    cluster.getProcess(otherName).stop();
+    for (Path file : listFiles(stopped, ".*/data-1/log/.*\\.log")) {
+      faults.failReads(file);
+    }
+    Path setAsideDirectory = stopped.getVolume().resolve("set-aside-1");
+
+    ServerProcess refusing = cluster.start(damagedName);
+    refusing.expectExit();
+    assertThat(refusing.waitForExit(TIMEOUT)).isEqualTo(ServerProcess.EXIT_VOLUME_FAILED);
+    assertThat(refusing.hasLoggedEvent("VOLUME_CORRUPT")).isFalse();
+
+    cluster.start(otherName);
+    cluster.waitUntil(GROUP, status -> status.isProvenVoter(otherName));
+    cluster.start(damagedName);
+
+    cluster.waitUntilHealthy();
+    assertThat(setAsideDirectory.resolve("log")).isNotEmptyDirectory();
+    RECORDS.assertIntact(clusters.connect(cluster));
+    load.verify();
+    verifyReplicas();
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.rejoindb.consensus.member;
+import io.rejoindb.consensus.state.PeerTable;
 
 import io.rejoindb.consensus.election.Ballot;
 import io.rejoindb.consensus.log.LogView;
@@ -238,5 +239,15 @@ public final class Member {
     if (participant.isPreparing()) {
       flags.add(Report.Flag.PREPARING);
     }
+  }
+
+  public long countHealthyPeers() {
+    return shared.peers().listRecentReports().stream()
+        .filter(other -> other.report().kind() == MemberKind.DATA && !other.name().equals(state.getName()))
+        .filter(other -> other.report().has(Report.Flag.PROVEN) && other.report().leader() != null)
+        .filter(other -> !other.report().has(Report.Flag.LEAVING) && !other.report().has(Report.Flag.STALLED))
+        .map(PeerTable.PeerReport::name)
+        .distinct()
+        .count();
   }
 }

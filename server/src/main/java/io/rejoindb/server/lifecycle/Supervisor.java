@@ -42,12 +42,14 @@ final class Supervisor {
   private final Listeners listeners;
   private final List<FileReloader> reloaders;
   private final ReadErrorRepair readErrorRepair = new ReadErrorRepair();
+  private final UnreadableStart unreadableStart;
 
   Supervisor(Node node, Member member) {
     this.node = node;
     this.member = member;
     this.signals = node.getSignals();
     this.directory = node.getVolumeDirectory();
+    this.unreadableStart = new UnreadableStart(node, this::pollSignal);
     this.listeners = new Listeners(node, member);
     this.reloaders =
         List.of(
@@ -142,7 +144,8 @@ final class Supervisor {
       if (!listeners.bindRequiredPorts()) {
         return RETRY_INTERVAL;
       }
-      Signal signal = runOnVolume(disk);
+      Member.OpenVolume volume = tryOpenVolume(disk);
+      Signal signal = volume == null ? null : runOnVolume(disk, volume);
       if (signal instanceof Signal.Reopen reopen) {
         node.setState(Phase.DISK_FULL, LifecycleEvent.DISK_FULL, reopen.detail());
         return REOPEN_DELAY;
@@ -170,9 +173,22 @@ final class Supervisor {
     return Duration.ZERO;
   }
 
-  private Signal runOnVolume(LocalDisk disk) throws IOException, InterruptedException {
+  /** Returns null after a read error that a later attempt may not have. */
+  private Member.@Nullable OpenVolume tryOpenVolume(LocalDisk disk) throws IOException, InterruptedException {
     node.setDiskFullReason(null);
-    try (Member.OpenVolume volume = member.openVolume(disk, readErrorRepair.shouldOpenStore())) {
+    Member.OpenVolume volume = null;
+    try {
+      volume = member.openVolume(disk, readErrorRepair.shouldOpenStore());
+      unreadableStart.resetErrorCount();
+    } catch (IOException failure) {
+      signals.clearUnlessExit();
+      unreadableStart.handleFailure(disk, failure);
+    }
+    return volume;
+  }
+
+  private Signal runOnVolume(LocalDisk disk, Member.OpenVolume volume) throws IOException, InterruptedException {
+    try (volume) {
       Signal signal;
       boolean hasLeader;
       try {
