@@ -15,6 +15,8 @@ Omitting a sample's largest record was rejected, because it underestimates a slo
 **Second fix.** In slots with far more than 32 MiB of rows, a large first value was still multiplied. The first quarter to half of a sample is now counted once, and only the rest is extrapolated.
 Records are skipped by position and not by size, so a slot in which some share of the values is large is not underestimated on average.
 
-**Open.** A rare large value in the later part of a sample is still multiplied, by up to twice as much as before. Only exact byte counts for each slot would remove that error.
+**Third fix.** A string that outweighs the rest of the extrapolated part is omitted after all. Such a value is in a blob file, and the estimate adds whatever the blob files hold beyond it, so common large values still count.
 
-**Tests.** `SlotSizesTest.largeFirstValuesDoNotInflateTheirSlots` and `largeFirstValuesDoNotInflateSlotsThatExceedTheRefinedSample`. `largeValueAtTheEndOfASampleDoesNotInflateItsSlot` is expected to fail.
+**Open.** A rare large collection, or several large strings, in the later part of a sample are still multiplied. Only exact byte counts for each slot would remove that error.
+
+**Tests.** `SlotSizesTest`, in which `largeHashAtTheEndOfASampleDoesNotInflateItsSlot` is expected to fail.

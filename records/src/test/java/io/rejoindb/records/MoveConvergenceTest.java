@@ -103,6 +103,22 @@ class MoveConvergenceTest {
   }
 
   @Test
+  void sourceWritesLessWhileTheTargetIsSlow() {
+    source.replica.start(createCommands(400, index -> "SET {t}z%d %s".formatted(index, VALUE)));
+    source.replica.runUntilIdle();
+    startMove();
+    for (int round = 0; round < 8; round++) {
+      writer.sendWrites(SATURATING_WRITE_COUNT);
+      cluster.runFor(Duration.ofMillis(300));
+      runRound();
+    }
+
+    writer.sendWrites(24);
+
+    assertThat(writer.isWaiting()).isTrue();
+  }
+
+  @Test
   void writesStopWaitingForASilentTarget() {
     startMoveAndExhaustCredit();
     cluster.runFor(ROUND_DURATION.multipliedBy(3));

@@ -67,6 +67,18 @@ class SlotSizesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A large collection late in a sample is multiplied by the unread share of its slot",
+      withExceptions = AssertionError.class)
+  void largeHashAtTheEndOfASampleDoesNotInflateItsSlot() {
+    for (int index = 0; index < 1000; index++) {
+      group.call(index == 12 ? "HSET {a}012 field " + "x".repeat(1 << 20) : "SET {a}%03d %s".formatted(index, "x".repeat(100)));
+    }
+
+    assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT)).isLessThan(2L << 20);
+  }
+
+  @Test
   void commonLargeValuesCountAlthoughTheSampleHasOnlyOne() {
     int largeValueBytes = 256 << 10;
     for (int index = 0; index < 1000; index++) {

@@ -1,5 +1,4 @@
 package io.rejoindb.records.moves;
-import io.rejoindb.records.execution.write.WriteThrottle;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,27 +24,17 @@ final class Importer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int ITEMS_PER_TASK = 8;
 
-  /** A batch that has shared the writer with the connections for this long gets it alone. */
-  private static final long SHARED_EXECUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** Well below the queue delay after which the connections' writes are refused. */
-  private static final long MAX_EXCLUSIVE_EXECUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   private final MoveContext context;
   private final SlotMove move;
   private final WriterHandle.TaskQueue queue;
   private MoveReply.@Nullable FreeSpace leastFreeSpace;
   private boolean hasRecentBatch = true;
   private boolean isStopped;
-  private final WriteThrottle.Credit credit;
-  private long receivedBatchCount;
-  private long executedBatchCount;
 
   Importer(MoveContext context, SlotMove move) {
     this.context = context;
     this.move = move;
     queue = context.writer.openQueue();
-    credit = context.writer.createWriteCredit();
   }
 
   /** Returns the import with {@code moveId} in the open entry, or null. */
@@ -84,7 +73,6 @@ final class Importer {
   /** The queued batches must not reach a later import with the same id. */
   void stop() {
     isStopped = true;
-    credit.cancel();
   }
 
   void importBatch(MoveRequest.Copy copy, Consumer<MoveReply> callback) {
@@ -103,7 +91,6 @@ final class Importer {
         copy.batch().tokens(),
         isActive,
         (keyspace, tokens) -> tokens.forEach(keyspace.getTokens()::importResult));
-    prioritizeSlowBatch();
     context.commitStep(
         queue,
         keyspace ->
@@ -114,22 +101,6 @@ final class Importer {
             context.writer.runAfterApply(
                 copy.freezeNumber() > 0 ? LogIndex.ZERO : context.getCommittedIndex(),
                 () -> callback.accept(reply)));
-  }
-
-  /** An overloaded group would otherwise import more slowly than the source writes. */
-  private void prioritizeSlowBatch() {
-    long batchNumber = ++receivedBatchCount;
-    context.writer.scheduleTask(
-        SHARED_EXECUTION_NANOS,
-        () -> {
-          if (!isStopped && executedBatchCount < batchNumber) {
-            credit.setBalance(0, MAX_EXCLUSIVE_EXECUTION_NANOS);
-          }
-        });
-    queue.addTask(_ -> {
-      executedBatchCount = batchNumber;
-      credit.cancel();
-    });
   }
 
   private <T> void addTasks(
