@@ -1,6 +1,4 @@
 package io.rejoindb.consensus;
-import io.rejoindb.consensus.model.MemberKind;
-import io.rejoindb.consensus.state.PeerTable;
 
 import static java.util.Objects.requireNonNull;
 

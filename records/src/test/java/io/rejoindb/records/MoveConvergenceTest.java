@@ -1,7 +1,6 @@
 package io.rejoindb.records;
-import static io.rejoindb.records.SchedulingTest.createCommands;
-import java.util.concurrent.atomic.AtomicInteger;
 
+import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
@@ -10,6 +9,7 @@ import io.rejoindb.records.SteppedCluster.Message;
 import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.moves.MoveRequest;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Moves a slot under writes, over a link that delivers one batch of a copy per round. */
@@ -72,7 +72,9 @@ class MoveConvergenceTest {
     AtomicInteger keyCount = new AtomicInteger();
     Runnable appendKeys =
         () -> {
-          source.replica.start(createCommands(30, _ -> "SET {t}z%06d %s".formatted(keyCount.incrementAndGet(), VALUE)));
+          source.replica.start(
+              createCommands(
+                  30, _ -> "SET {t}z%06d %s".formatted(keyCount.incrementAndGet(), VALUE)));
           source.replica.runUntilIdle();
         };
     appendKeys.run();
@@ -86,7 +88,10 @@ class MoveConvergenceTest {
     AtomicInteger tokenCount = new AtomicInteger();
     Runnable addTokens =
         () -> {
-          source.replica.start(createCommands(1500, _ -> "RJ.ONCE {t}n %08d INCR {t}n".formatted(tokenCount.incrementAndGet())));
+          source.replica.start(
+              createCommands(
+                  1500,
+                  _ -> "RJ.ONCE {t}n %08d INCR {t}n".formatted(tokenCount.incrementAndGet())));
           source.replica.runUntilIdle();
         };
     addTokens.run();

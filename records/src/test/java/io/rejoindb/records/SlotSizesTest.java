@@ -72,7 +72,10 @@ class SlotSizesTest {
       withExceptions = AssertionError.class)
   void largeHashAtTheEndOfASampleDoesNotInflateItsSlot() {
     for (int index = 0; index < 1000; index++) {
-      group.call(index == 12 ? "HSET {a}012 field " + "x".repeat(1 << 20) : "SET {a}%03d %s".formatted(index, "x".repeat(100)));
+      group.call(
+          index == 12
+              ? "HSET {a}012 field " + "x".repeat(1 << 20)
+              : "SET {a}%03d %s".formatted(index, "x".repeat(100)));
     }
 
     assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT)).isLessThan(2L << 20);
@@ -82,11 +85,13 @@ class SlotSizesTest {
   void commonLargeValuesCountAlthoughTheSampleHasOnlyOne() {
     int largeValueBytes = 256 << 10;
     for (int index = 0; index < 1000; index++) {
-      group.call("SET {a}%03d %s".formatted(index, "x".repeat(index % 50 == 12 ? largeValueBytes : 100)));
+      group.call(
+          "SET {a}%03d %s".formatted(index, "x".repeat(index % 50 == 12 ? largeValueBytes : 100)));
     }
     long blobBytes = 20L * largeValueBytes;
 
-    assertThat(measureSlots(0, blobBytes).getSizeBytes(FIRST_SLOT) - blobBytes).isBetween(0L, 200_000L);
+    assertThat(measureSlots(0, blobBytes).getSizeBytes(FIRST_SLOT) - blobBytes)
+        .isBetween(0L, 200_000L);
   }
 
   private void assertSizesWithLargeFirstValues(int largeValueBytes, int refinementBytes) {

@@ -1,5 +1,4 @@
 package io.rejoindb.consensus.member;
-import io.rejoindb.consensus.state.PeerTable;
 
 import io.rejoindb.consensus.election.Ballot;
 import io.rejoindb.consensus.log.LogView;
@@ -20,6 +19,7 @@ import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.Fencing;
 import io.rejoindb.consensus.rejoin.StallBarrier;
+import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
@@ -243,9 +243,11 @@ public final class Member {
 
   public long countHealthyPeers() {
     return shared.peers().listRecentReports().stream()
-        .filter(other -> other.report().kind() == MemberKind.DATA && !other.name().equals(state.getName()))
+        .filter(other ->
+            other.report().kind() == MemberKind.DATA && !other.name().equals(state.getName()))
         .filter(other -> other.report().has(Report.Flag.PROVEN) && other.report().leader() != null)
-        .filter(other -> !other.report().has(Report.Flag.LEAVING) && !other.report().has(Report.Flag.STALLED))
+        .filter(other ->
+            !other.report().has(Report.Flag.LEAVING) && !other.report().has(Report.Flag.STALLED))
         .map(PeerTable.PeerReport::name)
         .distinct()
         .count();

@@ -46,7 +46,8 @@ public final class SlotSizes {
     static final Sums ZERO = new Sums(0, 0, 0);
 
     Sums subtract(Sums part) {
-      return new Sums(keyCount - part.keyCount, sizeBytes - part.sizeBytes, blobBytes - part.blobBytes);
+      return new Sums(
+          keyCount - part.keyCount, sizeBytes - part.sizeBytes, blobBytes - part.blobBytes);
     }
   }
 
@@ -113,9 +114,13 @@ public final class SlotSizes {
       // Small fields count too, which can only make the missing bytes too few.
       blobBytes += rowBlobBytes + externalBytes;
       // The size of the blob files would not show an omitted collection.
-      Sums added = record.getLayout().hasElementRows() ? Sums.ZERO : new Sums(1, rowBytes + externalBytes, rowBlobBytes + externalBytes);
+      Sums added =
+          record.getLayout().hasElementRows()
+              ? Sums.ZERO
+              : new Sums(1, rowBytes + externalBytes, rowBlobBytes + externalBytes);
       largestRecord = added.blobBytes() > largestRecord.blobBytes() ? added : largestRecord;
-      nextLargestRecord = added.blobBytes() > nextLargestRecord.blobBytes() ? added : nextLargestRecord;
+      nextLargestRecord =
+          added.blobBytes() > nextLargestRecord.blobBytes() ? added : nextLargestRecord;
       if (Long.bitCount(keyCount) == 1) {
         largestRecord = nextLargestRecord;
         nextLargestRecord = Sums.ZERO;
@@ -125,13 +130,15 @@ public final class SlotSizes {
     }
 
     /**
-     * Returns the records that stand for the unread ones. A large value that outweighs the others is
-     * omitted: if such values are common, the size of the blob files shows that.
+     * Returns the records that stand for the unread ones. A large value that outweighs the others
+     * is omitted: if such values are common, the size of the blob files shows that.
      */
     Sums sumExtrapolatedRecords() {
       Sums later = new Sums(keyCount, sizeBytes, blobBytes).subtract(skippedPrefix);
       Sums others = later.subtract(largestRecord);
-      return others.keyCount() > 1 && largestRecord.blobBytes() > others.sizeBytes() ? others : later;
+      return others.keyCount() > 1 && largestRecord.blobBytes() > others.sizeBytes()
+          ? others
+          : later;
     }
   }
 

@@ -174,7 +174,8 @@ final class Supervisor {
   }
 
   /** Returns null after a read error that a later attempt may not have. */
-  private Member.@Nullable OpenVolume tryOpenVolume(LocalDisk disk) throws IOException, InterruptedException {
+  private Member.@Nullable OpenVolume tryOpenVolume(LocalDisk disk)
+      throws IOException, InterruptedException {
     node.setDiskFullReason(null);
     Member.OpenVolume volume = null;
     try {
@@ -187,7 +188,8 @@ final class Supervisor {
     return volume;
   }
 
-  private Signal runOnVolume(LocalDisk disk, Member.OpenVolume volume) throws IOException, InterruptedException {
+  private Signal runOnVolume(LocalDisk disk, Member.OpenVolume volume)
+      throws IOException, InterruptedException {
     try (volume) {
       Signal signal;
       boolean hasLeader;

@@ -12,7 +12,6 @@ import io.rejoindb.storage.identity.VolumeOwner;
 import io.rejoindb.storage.identity.VolumeRoot;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +42,14 @@ final class UnreadableStart {
     errorCount = 0;
   }
 
-  /** Returns when the volume should be opened again, or the process stopped. Otherwise throws {@code failure}. */
+  /**
+   * Returns when the volume should be opened again, or the process stopped. Otherwise throws {@code
+   * failure}.
+   */
   void handleFailure(LocalDisk disk, IOException failure) throws IOException, InterruptedException {
-    if (!ReadErrors.isReadError(failure) || node.getOptions().kind() != MemberKind.DATA || ++errorCount > PERSISTENT_ERROR_COUNT) {
+    if (!ReadErrors.isReadError(failure)
+        || node.getOptions().kind() != MemberKind.DATA
+        || ++errorCount > PERSISTENT_ERROR_COUNT) {
       throw failure;
     }
     String detail = Supervisor.describeFailure(failure);
@@ -66,7 +70,8 @@ final class UnreadableStart {
       node.getCoreHost().stopCores();
     }
     if (errorCount == PERSISTENT_ERROR_COUNT) {
-      node.logEvent(LifecycleEvent.VOLUME_CORRUPT, "the data stays unreadable, and is set aside: " + detail);
+      node.logEvent(
+          LifecycleEvent.VOLUME_CORRUPT, "the data stays unreadable, and is set aside: " + detail);
       VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), group, node.getName());
       VolumeRoot.open(disk, owner, StorageOptions.DEFAULT.log().blockSize()).setDataAside();
     }
