@@ -18,6 +18,7 @@ import io.rejoindb.consensus.replication.CommitThrottle;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
+import io.rejoindb.consensus.replication.SpareVoter;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
@@ -38,6 +39,7 @@ public final class Leader {
   private final QuorumMonitor quorumMonitor;
   private final Replicator replicator;
   private final WitnessReplicator witnessReplicator;
+  private final SpareVoter spareVoter;
   private final CommitThrottle throttle;
   private final MembershipPlanner planner;
   private final ReadRounds reads;
@@ -55,6 +57,7 @@ public final class Leader {
       QuorumMonitor quorumMonitor,
       Replicator replicator,
       WitnessReplicator witnessReplicator,
+      SpareVoter spareVoter,
       MembershipPlanner planner,
       Handover handover,
       ClockQuorum clockQuorum) {
@@ -68,6 +71,7 @@ public final class Leader {
     this.quorumMonitor = quorumMonitor;
     this.replicator = replicator;
     this.witnessReplicator = witnessReplicator;
+    this.spareVoter = spareVoter;
     this.throttle = new CommitThrottle(timers, followers);
     this.planner = planner;
     this.reads = new ReadRounds(timers, log, followers);
@@ -153,6 +157,7 @@ public final class Leader {
     }
     replicator.tick();
     handover.tick();
+    spareVoter.tick(handover.getSelector().findStandby());
     String handoverReason = findHandoverReason();
     if (handoverReason != null && handover.isRetryDue()) {
       handover.start(null, handoverReason);
@@ -220,6 +225,7 @@ public final class Leader {
   /** Sends what the pass has caused, and returns up to where the entries have been sent. */
   LogIndex flush() {
     clockQuorum.flush();
+    spareVoter.flush(witnessReplicator.getMajorityLatency(), handover.isActive());
     reads.flush();
     witnessReplicator.flush();
     Progress standby = handover.getSelector().findStandby();

@@ -34,6 +34,7 @@ public final class ReadRounds {
 
   private static final Comparator<Progress> QUICKEST_FIRST =
       Comparator.comparing(Progress::isWitness)
+          .thenComparing(Progress::isDeferred)
           .thenComparingLong(progress -> -progress.getConfirmedReadRound());
 
   private final Timers timers;

@@ -57,6 +57,7 @@ public final class Progress {
 
   private boolean needsSnapshot;
   private boolean reading;
+  private boolean deferred;
   private boolean messageDue = true;
   private LogIndex catchUpTarget = LogIndex.ZERO;
   private long catchUpStartTime = Timers.MIN_TIME;
@@ -205,6 +206,15 @@ public final class Progress {
     reading = readPending;
   }
 
+  /** Returns whether it is the {@link SpareVoter}, and its entries wait for the next batch. */
+  public boolean isDeferred() {
+    return deferred;
+  }
+
+  void setDeferred(boolean isDeferred) {
+    deferred = isDeferred;
+  }
+
   boolean takeMessageDue() {
     boolean due = messageDue;
     messageDue = false;
@@ -214,6 +224,7 @@ public final class Progress {
   boolean canSendEntries() {
     return !probing
         && !reading
+        && !deferred
         && !delegation.checkCopy(matchIndex)
         && inFlightByteCount < MAX_IN_FLIGHT_BYTE_COUNT
         && inFlightAppends.size() < MAX_IN_FLIGHT_APPEND_COUNT;

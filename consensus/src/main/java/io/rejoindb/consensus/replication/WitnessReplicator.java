@@ -45,6 +45,11 @@ public final class WitnessReplicator {
     this.majorityLatency = new MajorityLatency(timing.hedgeDelay(), timing.heartbeatInterval());
   }
 
+  /** Returns how long a majority of the data seats usually takes to acknowledge an entry. */
+  public long getMajorityLatency() {
+    return majorityLatency.getLatency();
+  }
+
   public void flush() {
     Membership membership = followers.getMembership();
     LogIndex heldIndex =
