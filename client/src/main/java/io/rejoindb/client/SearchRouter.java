@@ -112,7 +112,20 @@ public final class SearchRouter {
 
   public void describeIndex(List<byte[]> arguments, Consumer<IndexInfo> onDescribed) {
     readDefinition(
-        parseName(arguments), definition -> surveyBuild(definition, true, onDescribed, onFailure));
+        parseName(arguments),
+        definition ->
+            surveyBuild(
+                definition,
+                false,
+                info -> {
+                  // Polling the progress must not scan the groups that have finished.
+                  if (info.isComplete()) {
+                    surveyBuild(definition, true, onDescribed, onFailure);
+                  } else {
+                    onDescribed.accept(info);
+                  }
+                },
+                onFailure));
   }
 
   private void surveyBuild(

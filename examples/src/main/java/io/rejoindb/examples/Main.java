@@ -20,6 +20,7 @@ public final class Main {
       processOrder(new OrderService(client), id);
       processShipment(new ShipmentService(client), id);
       indexOrders(client, id);
+      searchOrders(new OrderService(client), new OrderSearch(client), id);
     }
   }
 
@@ -58,6 +59,19 @@ public final class Main {
       orders.createOrder(customer + "-2", customer, List.of());
       System.out.println("indexed orders: " + index.listOrders(customer).size());
     }
+  }
+
+  private static void searchOrders(OrderService orders, OrderSearch search, String customer) {
+    Instant now = Instant.now();
+    orders.shipOrder(customer + "-1", customer + "-parcel-1", now.minusSeconds(60));
+    orders.shipOrder(customer + "-2", customer + "-parcel-2", now.plusSeconds(60));
+    System.out.println(
+        "by tracking number: "
+            + search
+                .findByTrackingNumber(customer + "-parcel-2")
+                .flatMap(hit -> hit.getText("state"))
+                .orElseThrow());
+    System.out.println("late orders: " + search.listLateOrders(customer, now).size());
   }
 
   private static void printBooking(String label, OptionalLong remaining) {

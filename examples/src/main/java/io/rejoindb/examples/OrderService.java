@@ -6,6 +6,7 @@ import io.rejoindb.client.Range;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.StoredRecord;
 import io.rejoindb.client.Transaction;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,6 +55,20 @@ final class OrderService {
         .streamRange(Range.ofPrefix(getHeaderKey(id) + ":line:"))
         .map(line -> line.asString().getText())
         .toList();
+  }
+
+  /** The index of {@link OrderSearch} changes in the same commit. */
+  void shipOrder(String id, String trackingNumber, Instant deadline) {
+    client.execute(
+        Commands.setTextFields(
+            getHeaderKey(id),
+            Map.of(
+                "state",
+                "shipped",
+                "tracking",
+                trackingNumber,
+                "deadline",
+                Long.toString(deadline.toEpochMilli()))));
   }
 
   /** Changes the state and announces it. Returns false if the order changed since it was read. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.index.IndexVerifier;
-import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.store.RowFamily;
@@ -39,7 +38,6 @@ class IndexRowsTest {
   void createIndex() {
     group.keyspace.getRecords().addListener(new IndexUpdater());
     group.keyspace.mergeIndexCatalog(new IndexCatalog(1, 0, List.of(DEFINITION)));
-    group.keyspace.deleteRow(new IndexKeys(DEFINITION.getId()).forBuildPosition());
     group.commitEntry();
   }
 

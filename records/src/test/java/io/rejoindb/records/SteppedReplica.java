@@ -76,6 +76,7 @@ final class SteppedReplica implements ServingPort, Workers {
   boolean isCommitHeld;
   boolean isApplyHeld;
   boolean isCpuSaturated;
+  @Nullable String spaceShortage;
 
   /** While it is not null, it collects the syncs that the observers have not answered. */
   @Nullable List<Runnable> heldSyncs;
@@ -140,6 +141,11 @@ final class SteppedReplica implements ServingPort, Workers {
   @Override
   public boolean isCpuSaturated() {
     return isCpuSaturated;
+  }
+
+  @Override
+  public @Nullable String findSpaceShortage() {
+    return spaceShortage;
   }
 
   SteppedConnection connect() {

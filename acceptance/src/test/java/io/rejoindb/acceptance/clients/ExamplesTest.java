@@ -24,7 +24,9 @@ class ExamplesTest {
 
   @Test
   void javaExamplePrintsExpectedOutput() throws Exception {
-    assertExpectedOutput("indexed orders: 1\nindexed orders: 2\n", EXAMPLES.resolve("run-java.sh"));
+    assertExpectedOutput(
+        "indexed orders: 1\nindexed orders: 2\nby tracking number: shipped\nlate orders: 1\n",
+        EXAMPLES.resolve("run-java.sh"));
   }
 
   @Test

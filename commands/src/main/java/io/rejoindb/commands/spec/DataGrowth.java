@@ -9,7 +9,7 @@ public final class DataGrowth {
   private static final Set<String> REMOVING_NAMES =
       Set.of(
           """
-          del unlink delifeq getdel flushall flushdb rj.flush expire pexpire expireat pexpireat
+          del unlink delifeq getdel flushall flushdb rj.flush rj.setcatalog expire pexpire expireat pexpireat
           hdel hgetdel lpop rpop lmpop blpop brpop blmpop lrem ltrim spop srem
           zpopmin zpopmax zmpop bzpopmin bzpopmax bzmpop zrem zremrangebyrank zremrangebyscore
           zremrangebylex xdel xtrim xack

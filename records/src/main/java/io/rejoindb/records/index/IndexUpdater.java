@@ -1,5 +1,7 @@
 package io.rejoindb.records.index;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordListener;
 import io.rejoindb.records.row.RowKeys;
@@ -11,6 +13,9 @@ import java.util.List;
 
 /** Writes the index rows of each change of a record, in the request that makes it. */
 public final class IndexUpdater implements RecordListener {
+  /** A move's batch is one log entry. Once it has this size, its further records are deferred. */
+  private static final long MAX_IMPORTED_BYTES = 6 << 20;
+
   @Override
   public boolean observesKey(KeyspaceWriter keyspace, RowKey recordKey) {
     List<IndexDefinition> definitions = keyspace.getIndexCatalog().definitions();
@@ -24,15 +29,25 @@ public final class IndexUpdater implements RecordListener {
 
   @Override
   public void onChange(KeyspaceWriter keyspace, RecordChange change) {
-    boolean hasFieldRows = change.cause() != Cause.SLOT_MOVE;
+    StoredRecord oldRecord = change.oldRecord();
+    StoredRecord newRecord = change.newRecord();
     for (IndexDefinition definition : keyspace.getIndexCatalog().definitions()) {
-      RecordIndexRows oldRows =
-          RecordIndexRows.findStored(change.oldState(), definition, change.oldRecord());
+      // The field rows of a large hash move apart from its record.
+      boolean isDeferred =
+          change.cause() == Cause.SLOT_MOVE
+              && newRecord != null
+              && (!newRecord.isPacked() || keyspace.getWrittenBytes() > MAX_IMPORTED_BYTES);
+      RecordIndexRows oldRows = RecordIndexRows.derive(change.oldState(), definition, oldRecord);
       RecordIndexRows newRows =
-          RecordIndexRows.derive(keyspace, definition, change.newRecord(), hasFieldRows);
-      // If the build has not reached the record, it will write the unchanged rows.
+          isDeferred
+              ? RecordIndexRows.createDeferred(definition, newRecord)
+              : RecordIndexRows.derive(keyspace, definition, newRecord);
+      // If the record is deferred, or the build has not reached it, that will write unchanged rows.
       if (!newRows.hasSameRows(oldRows)) {
-        newRows.replaceRows(keyspace, oldRows);
+        newRows.replaceRows(
+            keyspace,
+            requireNonNullElse(
+                RecordIndexRows.findDeferred(keyspace, definition, oldRecord), oldRows));
       }
     }
   }
@@ -48,12 +63,16 @@ public final class IndexUpdater implements RecordListener {
   public static void indexRecord(
       KeyspaceWriter keyspace, IndexDefinition definition, RowKey recordKey) {
     byte[] row = keyspace.getRows().getValue(recordKey);
-    if (row != null) {
-      StoredRecord record = new StoredRecord(recordKey, row);
-      RecordIndexRows oldRows = RecordIndexRows.findStored(keyspace, definition, record);
-      RecordIndexRows.derive(
-              keyspace, definition, record, keyspace.getOwnership().ownsSlot(record.getSlot()))
-          .replaceRows(keyspace, oldRows);
+    if (row == null) {
+      return;
     }
+    StoredRecord record = new StoredRecord(recordKey, row);
+    RecordIndexRows derived = RecordIndexRows.derive(keyspace, definition, record);
+    boolean hasAllFields = record.isPacked() || keyspace.getOwnership().ownsSlot(record.getSlot());
+    (hasAllFields ? derived : RecordIndexRows.createDeferred(definition, record))
+        .replaceRows(
+            keyspace,
+            requireNonNullElse(
+                RecordIndexRows.findDeferred(keyspace, definition, record), derived));
   }
 }

@@ -1,5 +1,7 @@
 package io.rejoindb.records.index;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.ReadTime;
 import io.rejoindb.records.row.IndexKeys;
@@ -49,9 +51,11 @@ public final class IndexVerifier {
             definition, new StoredRecord(recordKey, records.getValuePrefix(1)))) {
           continue;
         }
+        StoredRecord record = new StoredRecord(recordKey, records.getValue());
         RecordIndexRows expected =
-            RecordIndexRows.findStored(
-                keyspace, definition, new StoredRecord(recordKey, records.getValue()));
+            requireNonNullElseGet(
+                RecordIndexRows.findDeferred(keyspace, definition, record),
+                () -> RecordIndexRows.derive(keyspace, definition, record));
         long matchingCount =
             expected.keys().stream()
                 .filter(key -> Arrays.equals(rows.getValue(key), expected.value()))

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param values for each field, the result of {@link IndexField#encodeValues}
  */
 record IndexedValues(int keyLength, long expiryTime, List<List<byte[]>> values) {
-  // Each value has a row with all values, so these limits bound what one change writes.
   private static final int MAX_TEXT_BYTES = 1024;
   private static final int MAX_VALUE_COUNT = 64;
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 record RecordIndexRows(List<RowKey> keys, byte[] value) {
   static final RecordIndexRows NONE = new RecordIndexRows(List.of(), new byte[0]);
 
+  /** Bounds what one change writes to one index. */
+  private static final int MAX_SIZE_BYTES = 32 << 10;
+
   /** Returns whether {@code record}, whose body may be missing, belongs in the index. */
   static boolean isIndexed(IndexDefinition definition, @Nullable StoredRecord record) {
     return record != null
@@ -29,24 +32,14 @@ record RecordIndexRows(List<RowKey> keys, byte[] value) {
         && definition.matchesKey(record.rowKey().bytes(), RowKeys.RECORD_KEY_OFFSET);
   }
 
-  /**
-   * Returns the rows to write for {@code record}.
-   *
-   * @param hasFieldRows false while the field rows of a large hash may be incomplete
-   */
+  /** Returns the rows for the values of {@code record}, whose field rows {@code keyspace} has. */
   static RecordIndexRows derive(
-      KeyspaceReader keyspace,
-      IndexDefinition definition,
-      @Nullable StoredRecord record,
-      boolean hasFieldRows) {
+      KeyspaceReader keyspace, IndexDefinition definition, @Nullable StoredRecord record) {
     if (record == null || !isIndexed(definition, record)) {
       return NONE;
     }
     IndexKeys index = new IndexKeys(definition.getId());
     byte[] key = record.getKey();
-    if (!hasFieldRows && !record.isPacked()) {
-      return ofUnindexed(index.forUnindexed(UnindexedReason.DEFERRED, key));
-    }
     IndexedValues indexed = IndexedValues.read(keyspace, definition, record);
     if (indexed == null) {
       return ofUnindexed(index.forUnindexed(UnindexedReason.OVERSIZED, key));
@@ -61,23 +54,32 @@ record RecordIndexRows(List<RowKey> keys, byte[] value) {
         keys.add(index.forValue(fieldIndex, value, key));
       }
     }
-    return new RecordIndexRows(keys, indexed.encode());
+    byte[] value = indexed.encode();
+    long sizeBytes = 0;
+    for (RowKey rowKey : keys) {
+      sizeBytes += rowKey.bytes().length + (long) value.length;
+    }
+    return sizeBytes > MAX_SIZE_BYTES
+        ? ofUnindexed(index.forUnindexed(UnindexedReason.OVERSIZED, key))
+        : new RecordIndexRows(keys, value);
   }
 
-  /** Returns the rows that {@code record} has in {@code keyspace} if the build has reached it. */
-  static RecordIndexRows findStored(
+  /** Returns the row that lists {@code record} as deferred, if it belongs in the index. */
+  static RecordIndexRows createDeferred(IndexDefinition definition, @Nullable StoredRecord record) {
+    return record != null && isIndexed(definition, record)
+        ? ofUnindexed(
+            new IndexKeys(definition.getId())
+                .forUnindexed(UnindexedReason.DEFERRED, record.getKey()))
+        : NONE;
+  }
+
+  /** Returns the result of {@link #createDeferred} if {@code keyspace} has that row, or null. */
+  static @Nullable RecordIndexRows findDeferred(
       KeyspaceReader keyspace, IndexDefinition definition, @Nullable StoredRecord record) {
-    boolean isDeferred =
-        record != null
-            && isIndexed(definition, record)
-            && !record.isPacked()
-            && keyspace
-                    .getRows()
-                    .getValue(
-                        new IndexKeys(definition.getId())
-                            .forUnindexed(UnindexedReason.DEFERRED, record.getKey()))
-                != null;
-    return derive(keyspace, definition, record, !isDeferred);
+    RecordIndexRows deferred = createDeferred(definition, record);
+    return deferred.keys.isEmpty() || keyspace.getRows().getValue(deferred.keys.getFirst()) == null
+        ? null
+        : deferred;
   }
 
   private static RecordIndexRows ofUnindexed(RowKey key) {

@@ -34,14 +34,14 @@ final class CatalogRows {
   }
 
   /** Stores {@code next}, deletes the indexes that it lacks, and starts the builds of new ones. */
-  static void replaceCatalog(RowOverlay overlay, IndexCatalog previous, IndexCatalog next) {
+  static void replaceCatalog(
+      RowOverlay overlay, IndexCatalog previous, IndexCatalog next, boolean needsBuild) {
     overlay.putRow(IndexKeys.CATALOG, next.encode());
     for (IndexKeys removed : listMissingIndexes(previous, next)) {
-      // No query reads the rows of an id that returns until its build has seen this entry applied.
       overlay.deleteUnreachableRows(removed.getRange());
       overlay.deleteRow(removed.forBuildPosition());
     }
-    for (IndexKeys added : listMissingIndexes(next, previous)) {
+    for (IndexKeys added : needsBuild ? listMissingIndexes(next, previous) : List.<IndexKeys>of()) {
       overlay.putRow(added.forBuildPosition(), RowKeys.forRecord(0, new byte[0]).bytes());
     }
   }

@@ -10,8 +10,10 @@ import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.search.IndexCatalog;
+import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
+import io.rejoindb.store.ScanOrder;
 import io.rejoindb.store.entry.EntryAnnotation;
 import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.state.OwnershipRows;
@@ -119,8 +121,19 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   /** Replaces the group's catalog if {@code catalog} is later. */
   public void mergeIndexCatalog(IndexCatalog catalog) {
     if (catalog.isLaterThan(indexCatalog)) {
-      CatalogRows.replaceCatalog(overlay, indexCatalog, catalog);
+      // A build in a new group would trail its first import, and refuse queries after the move.
+      CatalogRows.replaceCatalog(overlay, indexCatalog, catalog, mayStoreRecords());
       adoptIndexCatalog(catalog);
+    }
+  }
+
+  /** The key count omits the records that a move hides. */
+  private boolean mayStoreRecords() {
+    if (needsFlush()) {
+      return true;
+    }
+    try (RowCursor rows = overlay.openCursor(RowFamily.RECORD.getRange(), ScanOrder.ASCENDING)) {
+      return rows.advance();
     }
   }
 
@@ -218,8 +231,13 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
    * written bytes does not apply: no smaller request could delete the record.
    */
   public void deleteIfExpired(byte[] key) {
-    hasWriteLimit = false;
+    disableWriteLimit();
     runCommand(true, () -> Reply.integer(getVersion(key)));
+  }
+
+  /** Is for a request of the leader's own, which must not fail. */
+  void disableWriteLimit() {
+    hasWriteLimit = false;
   }
 
   /** Counts data that the request is about to store, and throws if it would write too much. */

@@ -178,6 +178,7 @@ public final class RecordRows {
 
   /** Imports or drops the record at {@code key} with its slot. Either row may be null. */
   void transferRecord(RowKey key, byte @Nullable [] oldRow, byte @Nullable [] row) {
+    keyspace.disableWriteLimit();
     StoredRecord current = oldRow == null ? null : new StoredRecord(key, oldRow);
     long expiryTime =
         row == null ? StoredRecord.NO_EXPIRY : new StoredRecord(key, row).getExpiryTime();

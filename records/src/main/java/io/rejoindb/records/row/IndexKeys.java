@@ -32,7 +32,7 @@ public record IndexKeys(long id) {
   public enum UnindexedReason {
     /** Its values are too long or too many. */
     OVERSIZED,
-    /** It has arrived with its slot, apart from its field rows. */
+    /** It has arrived with its slot, and its values are indexed once the group owns that. */
     DEFERRED
   }
 

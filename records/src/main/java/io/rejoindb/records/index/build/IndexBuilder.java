@@ -13,17 +13,23 @@ import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.store.RowKey;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Writes the index rows that no request has written: those of the records that precede an index,
- * and of the large hashes that have arrived with their slots. Confined to the writer's loop.
+ * and of those that a move has deferred. Confined to the writer's loop.
  *
  * <p>A <i>pass</i> visits each index of one catalog. A step lists keys in a snapshot that has that
  * catalog, so any record that it omits was written later, with its rows. The step then reads each
  * record in log order, so it cannot overwrite the rows of a later change.
  */
 public final class IndexBuilder {
+  private static final long SPACE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The pause after a step, in multiples of its duration. See journal/local-indexes.md. */
+  private static final int PAUSE_FACTOR = 3;
+
   private final WriterHandle writer;
   private final WriterHandle.TaskQueue queue;
   private IndexCatalog catalog = IndexCatalog.EMPTY;
@@ -69,6 +75,11 @@ public final class IndexBuilder {
       startRequestedPass();
       return;
     }
+    if (writer.isShortOfSpace()) {
+      writer.scheduleTask(
+          SPACE_CHECK_INTERVAL_NANOS, () -> startStep(definitionIndex, deferredPosition, logIndex));
+      return;
+    }
     IndexDefinition definition = catalog.definitions().get(definitionIndex);
     SlotOwnership ownership = writer.getKeyspace().getOwnership();
     long startNanos = writer.getNanos();
@@ -82,11 +93,10 @@ public final class IndexBuilder {
         },
         step -> {
           RowKey nextKey = step.isInitial() ? deferredPosition : step.nextKey();
-          // The pause leaves at least half of the time to the requests.
           Consumer<LogIndex> scheduleNextStep =
               nextLogIndex ->
                   writer.scheduleTask(
-                      writer.getNanos() - startNanos,
+                      PAUSE_FACTOR * (writer.getNanos() - startNanos),
                       () ->
                           startStep(
                               definitionIndex + (nextKey == null ? 1 : 0),

@@ -1,0 +1,119 @@
+package io.rejoindb.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.records.SteppedCluster.Group;
+import io.rejoindb.records.execution.session.ServingOptions;
+import io.rejoindb.records.index.IndexVerifier;
+import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.resp.search.IndexCatalog;
+import io.rejoindb.resp.search.IndexDefinition;
+import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.state.RowView;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Builds an index, and moves the slot of the tag {@code t} to a group that has none. */
+class IndexMovesTest {
+  private static final SlotSet SLOTS = SteppedCluster.getSlotOfTag("t");
+  private static final int RECORD_COUNT = 700;
+
+  /** A move's batch of such records has more index rows than a request may write. */
+  private static final String TAGS =
+      IntStream.range(0, 60).mapToObj(Integer::toString).collect(Collectors.joining(","));
+
+  private final SteppedCluster cluster =
+      new SteppedCluster(2, 1, ServingOptions.DEFAULT_MAX_LOOP_WORK_BYTES);
+  private final Group source = cluster.groups.get(0);
+  private final Group target = cluster.groups.get(1);
+
+  @Test
+  void newGroupGetsTheIndexWithItsFirstSlots() {
+    createIndex(2);
+    writeRecords(TAGS);
+
+    source.moveSlots(SLOTS, target);
+
+    assertThat(countMatches(target)).endsWith("[" + RECORD_COUNT + "]]]");
+    cluster.runUntil(() -> target.replica.countRows(RowFamily.INDEX) == 2 * 60 * RECORD_COUNT);
+    assertThat(source.replica.countRows(RowFamily.INDEX)).isZero();
+    try (RowView rows = target.replica.store.tryOpenSnapshot()) {
+      assertThat(IndexVerifier.findDifference(rows)).isNull();
+    }
+  }
+
+  @Test
+  void indexThatIsCreatedDuringAMoveReachesItsTarget() {
+    writeRecords("7");
+    cluster.startMoveAndHold(
+        SLOTS, request -> request instanceof MoveRequest.Copy copy && copy.from() != null);
+
+    createIndex(1);
+    cluster.isHeld = _ -> false;
+    cluster.finishMoves();
+
+    cluster.runUntil(() -> countMatches(target).endsWith("[" + RECORD_COUNT + "]]]"));
+  }
+
+  @Test
+  void buildWaitsForDiskSpaceAndResumesUnderTheNextLeader() {
+    writeRecords("7");
+    createIndex(1);
+    cluster.runUntil(() -> source.replica.countRows(RowFamily.INDEX) > 0);
+
+    source.replica.spaceShortage = "no space";
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(countMatches(source)).contains("INDEXBUILDING");
+    source.replica.spaceShortage = null;
+    source.replica.restartSession();
+
+    cluster.runUntil(() -> countMatches(source).endsWith("[" + RECORD_COUNT + "]]]"));
+  }
+
+  @Test
+  void indexCanBeDroppedWithoutDiskSpace() {
+    writeRecords("7");
+    createIndex(1);
+    cluster.runUntil(() -> source.replica.countRows(RowFamily.INDEX) == RECORD_COUNT);
+    source.replica.spaceShortage = "no space";
+
+    setCatalog(new IndexCatalog(2, 0, List.of()));
+
+    cluster.runUntil(() -> source.replica.countRows(RowFamily.INDEX) == 0);
+  }
+
+  private void createIndex(int indexCount) {
+    setCatalog(
+        new IndexCatalog(
+            1,
+            0,
+            IntStream.range(0, indexCount)
+                .mapToObj(id ->
+                    IndexDefinition.parse(
+                        id, List.of(TestConnection.splitWords("i" + id + " SCHEMA tags TAG"))))
+                .toList()));
+  }
+
+  private void setCatalog(IndexCatalog catalog) {
+    byte[][] words = TestConnection.splitWords("RJ.SETCATALOG {t} 0-16383 catalog");
+    words[3] = catalog.encode();
+    SteppedConnection connection =
+        source.replica.connect().sendRequests(List.of(TestConnection.createRequest(words)));
+    cluster.runUntil(() -> !connection.getReplies().isEmpty());
+    assertThat(connection.getReplies()).containsExactly("[0-16383 0]");
+  }
+
+  private void writeRecords(String tags) {
+    for (int number = 0; number < RECORD_COUNT; number++) {
+      source.call("HSET {t}" + number + " tags " + tags + " note " + "n".repeat(20));
+    }
+  }
+
+  private static String countMatches(Group group) {
+    return group.call("RJ.SEARCH {t} 0-16383 i0 @tags:{7} LIMIT 0 0");
+  }
+}
