@@ -91,11 +91,6 @@ public final class WriterHandle {
     return context.writerLoop().getNanos();
   }
 
-  /** Returns whether the group lacks the disk space for writes that add data. */
-  public boolean isShortOfSpace() {
-    return context.port().findSpaceShortage() != null;
-  }
-
   public boolean isClosed() {
     return isClosed;
   }
