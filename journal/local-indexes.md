@@ -56,4 +56,6 @@ The two rows were not run alternately, and with the second, `FT.INFO` also stopp
 - **A new group built an index that it did not need to build.** It got the catalog with its first batch, and its paced build trailed the import, so all queries were refused after the move. A group without records now starts no build.
   The simulator missed that, because all its groups own slots from the start. `IndexMovesTest` found it.
 - **A move's batch could exceed the limit on written bytes** with the index rows of small records with many tags. The exception would have ended the task halfway. A batch now defers its records beyond 6 MiB, and no transfer has that limit.
+- **A long write left false hits.** It ran in a fork, saw that its hash was deferred, and so deleted only that row. Meanwhile the builder replaced the row by those of the old values. The profile `LOOKUPS` found it.
+  A change now deletes both kinds of rows. `IndexRowsTest` has the case.
 - The build ignored the space reserve, and a group without space refused to drop an index.

@@ -1,10 +1,15 @@
 package io.rejoindb.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.index.IndexVerifier;
+import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.store.RowFamily;
@@ -95,6 +100,23 @@ class IndexRowsTest {
           .contains(RowFamily.RECORD.getPrefix())
           .doesNotContain(RowFamily.INDEX.getPrefix());
     }
+  }
+
+  @Test
+  void forkLeavesNoRowThatTheBuilderWroteMeanwhile() {
+    group.call("HSET {t}k1 state open due 1" + PADDING);
+    StoredRecord record = group.keyspace.findRecord("{t}k1".getBytes(UTF_8));
+    SlotRows.replaceRow(group.keyspace, record.rowKey(), record.row());
+    KeyspaceFork fork = group.keyspace.getForks().openFork(SlotSet.ALL.toBits(), 100, false);
+    group.commitEntry();
+    MemoryGroup.executeCommand(
+        fork.openWriter(group.openSnapshot()), TestConnection.splitWords("HSET {t}k1 state done"));
+
+    IndexUpdater.indexRecord(group.keyspace, DEFINITION, record.rowKey());
+    group.keyspace.beginRequest(null);
+    assertThat(group.keyspace.getForks().tryMergeFork(fork)).isTrue();
+
+    assertMatchesAfter("EXISTS {t}k1");
   }
 
   @Test

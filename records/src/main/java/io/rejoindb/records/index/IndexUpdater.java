@@ -1,7 +1,5 @@
 package io.rejoindb.records.index;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.RecordListener;
 import io.rejoindb.records.row.RowKeys;
@@ -44,10 +42,7 @@ public final class IndexUpdater implements RecordListener {
               : RecordIndexRows.derive(keyspace, definition, newRecord);
       // If the record is deferred, or the build has not reached it, that will write unchanged rows.
       if (!newRows.hasSameRows(oldRows)) {
-        newRows.replaceRows(
-            keyspace,
-            requireNonNullElse(
-                RecordIndexRows.findDeferred(keyspace, definition, oldRecord), oldRows));
+        newRows.replaceRows(keyspace, oldRows.addDeferredRow(keyspace, definition, oldRecord));
       }
     }
   }
@@ -70,9 +65,6 @@ public final class IndexUpdater implements RecordListener {
     RecordIndexRows derived = RecordIndexRows.derive(keyspace, definition, record);
     boolean hasAllFields = record.isPacked() || keyspace.getOwnership().ownsSlot(record.getSlot());
     (hasAllFields ? derived : RecordIndexRows.createDeferred(definition, record))
-        .replaceRows(
-            keyspace,
-            requireNonNullElse(
-                RecordIndexRows.findDeferred(keyspace, definition, record), derived));
+        .replaceRows(keyspace, derived.addDeferredRow(keyspace, definition, record));
   }
 }

@@ -12,6 +12,7 @@ import io.rejoindb.store.RowKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,18 @@ record RecordIndexRows(List<RowKey> keys, byte[] value) {
     return deferred.keys.isEmpty() || keyspace.getRows().getValue(deferred.keys.getFirst()) == null
         ? null
         : deferred;
+  }
+
+  /**
+   * Returns these rows of {@code record}, with the one that lists it as deferred if that exists. A
+   * change deletes both, because the builder may replace one by the other while a fork runs.
+   */
+  RecordIndexRows addDeferredRow(
+      KeyspaceReader keyspace, IndexDefinition definition, @Nullable StoredRecord record) {
+    RecordIndexRows deferred = findDeferred(keyspace, definition, record);
+    return deferred == null
+        ? this
+        : new RecordIndexRows(Stream.concat(keys.stream(), deferred.keys.stream()).toList(), value);
   }
 
   private static RecordIndexRows ofUnindexed(RowKey key) {
