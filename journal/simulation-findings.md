@@ -321,6 +321,11 @@ Seeds 420120121 at da9be6f9 and 511035554 at 71e1705a did not converge because o
 Further damage left the forced history without a majority of matching volumes, and the group was right to refuse. `FaultBound` counted that member's disk as intact, so the operator did nothing.
 It now forces a recovery in exactly that state, and both seeds converge. The fault bound is unchanged, so every invariant stays on.
 
+## A restore refused for a slot with one owner
+
+Seed 30257912 at 69423984 refused the restore of the latest point. A slot had moved from group 0 to 1 and on to 2 during the backup, which copied groups 0 and 2 before both moves, and group 1 after its release.
+`LatestCut` undid every change of the owner, but group 2's archive still had the start of its import, which together with that release made the slot count as in transit. It now undoes that start too.
+
 ## Long runs
 
 | Build | Seeds | Failed |
@@ -332,3 +337,4 @@ It now forces a recovery in exactly that state, and both seeds converge. The fau
 | [Commit f178aa7](simulation-findings.md#two-wrong-answers-in-slot-moves) | 900,545 | 2 wrong answers after slot moves, since fixed |
 | Commit da9be6f9 and three later ones | 530,395 | 3: a [needless close](bugs/refused-attempt-is-repeated.md), and twice a [defect of the model](simulation-findings.md#a-member-that-never-joined-a-forced-history), since fixed |
 | Commit ea06da36, a third with slot moves | 303,000 | 0 |
+| Commit 69423984 | 304,458 | 2: a [refused restore](#a-restore-refused-for-a-slot-with-one-owner), and a [gap of the checker](changed-fault-tests.md), since fixed |

@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Finds the latest entry of each group's archive at which each slot has exactly one owner.
@@ -98,24 +100,32 @@ final class LatestCut {
     return ends;
   }
 
+  /**
+   * A slot whose owners are those of the backup can still be in transit: the backup has a release
+   * by a later owner, and the archive the start of the matching import.
+   */
   private OwnerChange findLatestChange(int slot) {
+    return findLatestChange(slot, ownership -> ownership.ownsSlot(slot))
+        .or(() -> findLatestChange(slot, ownership -> ownership.findImport(slot) != null))
+        .orElseThrow(() ->
+            new AdminException(
+                "slot %d has no single owner in %s or its archive"
+                    .formatted(slot, backup.backupName())));
+  }
+
+  private Optional<OwnerChange> findLatestChange(int slot, Predicate<SlotOwnership> property) {
     List<OwnerChange> changes = new ArrayList<>();
     eventsByGroup.forEach((group, events) -> {
       for (int index = events.size() - 1; index >= 0; index--) {
         SlotOwnership changed = getOwnership(group, index + 1);
         SlotOwnership earlier = getOwnership(group, index);
-        if (changed.ownsSlot(slot) != earlier.ownsSlot(slot)) {
+        if (property.test(changed) != property.test(earlier)) {
           changes.add(new OwnerChange(group, index, changed.getEpoch(slot)));
           break;
         }
       }
     });
-    return changes.stream()
-        .max(Comparator.comparing(OwnerChange::epoch))
-        .orElseThrow(() ->
-            new AdminException(
-                "slot %d has no single owner in %s or its archive"
-                    .formatted(slot, backup.backupName())));
+    return changes.stream().max(Comparator.comparing(OwnerChange::epoch));
   }
 
   private void undoChange(OwnerChange change) {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.backup.ArchivedCluster;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,46 @@ class LatestCutTest {
     other.writeKey("{b}second", 104).archiveAt(105);
 
     assertThat(restoreKeys()).containsExactly("{b}first", "{a}late");
+  }
+
+  /** The backup has the first owner before both moves, and the second one after both. */
+  @Test
+  void anImportFromAnOwnerThatTheBackupSkipsIsUndone() throws IOException {
+    UUID moveId = UUID.randomUUID();
+    HistoryId history = new HistoryId(UUID.randomUUID());
+    SlotEpoch epoch = SlotEpoch.fromLong(2);
+    target.setOwnership(
+        target
+            .getOwnership()
+            .assignSlots(MOVED_SLOTS, epoch, new GroupId(2))
+            .withMove(
+                new SlotMove(
+                    moveId,
+                    MOVED_SLOTS,
+                    new GroupId(2),
+                    history,
+                    epoch,
+                    SlotMove.Step.RELEASED,
+                    1)),
+        102);
+    cluster.createBackup(103);
+    other
+        .writeKey("{a}later", 104)
+        .setOwnership(
+            other
+                .getOwnership()
+                .withMove(
+                    new SlotMove(
+                        moveId,
+                        MOVED_SLOTS,
+                        new GroupId(1),
+                        history,
+                        epoch,
+                        SlotMove.Step.IMPORTING,
+                        0)),
+            105);
+
+    assertThat(restoreKeys()).containsExactlyInAnyOrder("{b}first", "{a}late", "{a}later");
   }
 
   @Test
