@@ -58,4 +58,5 @@ The two rows were not run alternately, and with the second, `FT.INFO` also stopp
 - **A move's batch could exceed the limit on written bytes** with the index rows of small records with many tags. The exception would have ended the task halfway. A batch now defers its records beyond 6 MiB, and no transfer has that limit.
 - **A long write left false hits.** It ran in a fork, saw that its hash was deferred, and so deleted only that row. Meanwhile the builder replaced the row by those of the old values. The profile `LOOKUPS` found it.
   A change now deletes both kinds of rows. `IndexRowsTest` has the case.
+- `verify` looked up each expected row, which is a random read for each value of each record. It now compares two checksums from sequential passes, and no longer names the slot.
 - The build ignored the space reserve, and a group without space refused to drop an index.

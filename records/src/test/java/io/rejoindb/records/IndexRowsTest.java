@@ -9,6 +9,7 @@ import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.index.IndexVerifier;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
@@ -125,9 +126,11 @@ class IndexRowsTest {
     RowKey key = group.getRows(RowFamily.INDEX.getRange()).keySet().iterator().next();
 
     group.keyspace.putRow(key.getSuccessor(), new byte[0]);
-    assertThat(findDifference()).contains("has 1 rows that match no record");
+    assertThat(findDifference()).contains("the 3 rows of index 'i' differ from the 2 of");
     group.keyspace.deleteRow(key);
-    assertThat(findDifference()).contains("lacks a row");
+    assertThat(findDifference()).contains("the 2 rows of index 'i' differ");
+    group.keyspace.putRow(new IndexKeys(8).forValue(0, null, new byte[1]), new byte[0]);
+    assertThat(findDifference()).contains("belongs to no index");
   }
 
   @Test

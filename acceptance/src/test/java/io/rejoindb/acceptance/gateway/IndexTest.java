@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.clients.ClientLibrary;
@@ -7,6 +8,7 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.IndexSchema;
 import io.rejoindb.client.RejoinClient;
@@ -16,10 +18,13 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.resp.search.IndexCatalog;
+import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +61,7 @@ class IndexTest {
     checkCommands(client);
     checkErrors(client, connect(cluster.getProcess(cluster.waitForLeader(new GroupId(0)))));
     checkNamespace(connect(cluster.startGateway("--namespace", "shop")), client);
+    checkInterruptedCreation(clusters.connect(cluster), client);
     for (RedisProtocol protocol : RedisProtocol.values()) {
       checkJedis(gateway.getAddress(), protocol);
     }
@@ -161,6 +167,29 @@ class IndexTest {
         .containsExactly("[1, {b}9, [state, new]]", "OK", "[]");
     assertThat(outside.sendPipeline("FT.DROPINDEX i", "FT._LIST", "FT.DROPINDEX {shop}:0:i"))
         .containsExactly("OK", "[{shop}:0:i]", "OK");
+  }
+
+  /** Only the group of key {@code a} has the latest catalog, as after a rebuild of the other. */
+  private static void checkInterruptedCreation(RejoinClient router, TextConnection client)
+      throws IOException {
+    IndexDefinition definition =
+        IndexDefinition.parse(1, encodeWords("j PREFIX 2 {a} {b} SCHEMA state TAG"));
+    List<byte[]> words = new ArrayList<>(encodeWords("RJ.SETCATALOG a 0-16383"));
+    words.add(new IndexCatalog(1_000, 0, List.of(definition)).encode());
+    router.execute(Command.write(words.toArray(byte[][]::new)));
+
+    Poller poller = new Poller(LocalCluster.TIMEOUT, _ -> {});
+    String reply;
+    while ((reply = client.call("FT.SEARCH j @state:{new} NOCONTENT"))
+        .startsWith("INDEXBUILDING")) {
+      poller.waitFor("the index to reach the other group");
+    }
+    assertThat(reply).isEqualTo("[2, {a}1, {b}2]");
+    assertThat(client.call("FT.DROPINDEX j")).isEqualTo("OK");
+  }
+
+  private static List<byte[]> encodeWords(String text) {
+    return Stream.of(text.split(" ", -1)).map(word -> word.getBytes(UTF_8)).toList();
   }
 
   private static void checkJedis(Address gateway, RedisProtocol protocol) {
