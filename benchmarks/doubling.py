@@ -73,7 +73,7 @@ def main():
     group_count = len(options.group_cpus) // 2
     with Cluster(options) as cluster:
         config_option = cluster.config_option
-        layout = f"--groups={group_count}", "--group-size=3", "--witnesses=0", f"--base-port={options.base_port}"
+        layout = f"--groups={group_count}", "--group-size=5", "--witnesses=0", f"--base-port={options.base_port}"
         cluster.run_command("config", "create", "--name=orders", f"--directory={cluster.directory}/config", *layout)
         cluster.start_replicas()
         cluster.run_command("init", config_option)

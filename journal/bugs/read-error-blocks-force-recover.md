@@ -8,6 +8,7 @@
 
 **Fix.** A whole log also replaces an unreadable store, unless another member has the same log. That deletes nothing.
 
-**What remains.** The unreadable segment. Dropping it, like a corrupt one, would delete the flushed log of the last volume after an error that may be transient.
+**Second fix.** An unreadable segment is dropped like a corrupt one. That was first rejected, since the error may be transient and the volume is the last. But it happens only after every file of the store has passed its checksums,
+and drops only what the store has flushed, as compaction may at any time.
 
-**Tests.** `UnreadableSurvivorTest`, in which `intactStoreReplacesAnUnreadableSegment` is expected to fail.
+**Tests.** `UnreadableSurvivorTest`.

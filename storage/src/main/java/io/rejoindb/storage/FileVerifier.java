@@ -51,7 +51,7 @@ public final class FileVerifier {
   }
 
   /**
-   * Verifies that an empty member can copy all entries from this volume. It drops corrupt segments
+   * Verifies that an empty member can copy all entries from this volume. It drops corrupt or unreadable segments
    * that an intact store has flushed, and keeps a whole log in place of a corrupt or unreadable
    * store. It may run on any thread, and {@link Volume#runMaintenance} then reports the log's base.
    *
@@ -80,12 +80,14 @@ public final class FileVerifier {
     }
     try {
       log.verifySegments(isCancelled);
-    } catch (CorruptDataException corrupt) {
+    } catch (IOException failure) {
+      ReadErrors.throwUnlessDamage(failure);
       if (!isStoreIntact) {
-        throw corrupt;
+        throw failure;
       }
       try (Closeable _ = shared.lockForReading()) {
-        shared.getLog().compact(shared.getStore().getFlushedIndex(), 0);
+        // Compaction would keep the damaged file for reuse.
+        shared.getLog().reclaimSpace(shared.getStore().getFlushedIndex());
       }
       log.verifySegments(isCancelled);
     }

@@ -55,9 +55,6 @@ class UnreadableSurvivorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a read error deletes no segment, and the other members would copy from it",
-      withExceptions = AssertionError.class)
   void intactStoreReplacesAnUnreadableSegment() throws Exception {
     assertRecoversWithoutFirstFile(".log");
   }
