@@ -10,7 +10,9 @@
 
 **Rejected**, from the code: to restart the timeout for a snapshot at the log's end. The core does not install one, and a majority under repair would stop writes for the whole transfer.
 
-**Cost.** A repair that commits have to wait for starts 2 s later. If the source takes over 2 s to apply the readmission, the member still exits as above.
+**Second fix.** That objection does not hold while every other data member votes under a leader, so any transfer then restarts the timeout. Only `ReadErrorRepairTest` covers this.
+
+**Cost.** A repair that commits have to wait for starts 2 s later. If the source takes over 2 s to apply the readmission while another member is down, the member still exits as above.
 
 **Tests.** `ThreadedReplicaStorageTest.aVolumeWithoutAStoreWaitsBrieflyForASnapshotAfterItsLog`. On real processes, log writes of 120 ms forced the race: the member exited without the fix, and with it installed a snapshot that took 17 s.
 `aVolumeWithoutAStoreGetsALaterSnapshotFromASourceThatLagsOverTwoSeconds` is expected to fail. It shows the copy of the stale snapshot, but not the exit.

@@ -1,7 +1,6 @@
 package io.rejoindb.storage;
 
 import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.ReadErrors;
 import io.rejoindb.storage.identity.IdentityFiles;
@@ -51,9 +50,10 @@ public final class FileVerifier {
   }
 
   /**
-   * Verifies that an empty member can copy all entries from this volume. It drops corrupt or unreadable segments
-   * that an intact store has flushed, and keeps a whole log in place of a corrupt or unreadable
-   * store. It may run on any thread, and {@link Volume#runMaintenance} then reports the log's base.
+   * Verifies that an empty member can copy all entries from this volume. It drops corrupt or
+   * unreadable segments that an intact store has flushed, and keeps a whole log in place of a
+   * corrupt or unreadable store. It may run on any thread, and {@link Volume#runMaintenance} then
+   * reports the log's base.
    *
    * @param requiresStore whether a corrupt store fails it even beside a whole log
    */

@@ -393,6 +393,11 @@ final class DataMember implements Member {
     }
 
     @Override
+    public boolean isFetchingImage() {
+      return storage.getTransferProgress() != null;
+    }
+
+    @Override
     public boolean isFetchingLaterImage() {
       TransferProgress progress = storage.getTransferProgress();
       return progress != null

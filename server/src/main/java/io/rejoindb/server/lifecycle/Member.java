@@ -29,6 +29,10 @@ interface Member extends MetricSources {
       return false;
     }
 
+    default boolean isFetchingImage() {
+      return false;
+    }
+
     /** Returns whether an image is in transfer that has committed entries after the log's end. */
     default boolean isFetchingLaterImage() {
       return false;

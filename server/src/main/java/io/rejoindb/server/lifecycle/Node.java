@@ -314,6 +314,16 @@ final class Node implements NodeHandle {
     return coreHost.callCore(group, action);
   }
 
+  /**
+   * Returns whether every other data member of a replica's group votes under a leader. It blocks.
+   */
+  boolean areAllPeersHealthy() {
+    return callCore(getGroups().getFirst(), Replica::countHealthyPeers)
+            .exceptionally(_ -> 0L)
+            .join()
+        >= getConfig().getLayout().groupSize() - 1;
+  }
+
   @Override
   public void requestLogRestore() {
     getSignals().raise(new Signal.RestoreLog());

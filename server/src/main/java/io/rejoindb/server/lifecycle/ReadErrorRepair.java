@@ -2,6 +2,7 @@ package io.rejoindb.server.lifecycle;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides what follows a read error, which may be transient and so gives up no data. After the
@@ -36,9 +37,16 @@ final class ReadErrorRepair {
 
   /**
    * Ends a repair once {@code volume} has a store. Throws if {@code isDiskFull}, since the unopened
-   * store keeps its space, or if no later image has been in transfer for too long.
+   * store keeps its space, or if no useful image has been in transfer for too long.
+   *
+   * @param arePeersHealthy whether the group can wait for any image, since all other members vote
    */
-  void checkProgress(Member.OpenVolume volume, boolean isDiskFull, boolean hasLeader, long nowNanos)
+  void checkProgress(
+      Member.OpenVolume volume,
+      boolean isDiskFull,
+      boolean hasLeader,
+      BooleanSupplier arePeersHealthy,
+      long nowNanos)
       throws IOException {
     if (shouldOpenStore()) {
       return;
@@ -48,7 +56,9 @@ final class ReadErrorRepair {
     } else if (isDiskFull) {
       throw new IOException(
           "the volume has unreadable data, and no free space for a snapshot to replace it");
-    } else if (hasLeader && volume.isFetchingLaterImage()) {
+    } else if (hasLeader
+        && (volume.isFetchingLaterImage()
+            || (volume.isFetchingImage() && arePeersHealthy.getAsBoolean()))) {
       restartTimeout(nowNanos);
     } else if (nowNanos - deadlineNanos > 0) {
       throw new IOException(

@@ -199,7 +199,11 @@ final class Supervisor {
         while ((signal = pollSignal()) == null) {
           disk.checkAttached();
           readErrorRepair.checkProgress(
-              volume, node.getState().phase() == Phase.DISK_FULL, hasLeader(), System.nanoTime());
+              volume,
+              node.getState().phase() == Phase.DISK_FULL,
+              hasLeader(),
+              node::areAllPeersHealthy,
+              System.nanoTime());
         }
         // Stopping the cores clears their views.
         hasLeader = hasLeader();

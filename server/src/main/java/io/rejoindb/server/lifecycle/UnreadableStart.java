@@ -1,6 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.platform.disk.LocalDisk;
@@ -58,7 +57,7 @@ final class UnreadableStart {
     node.getCoreHost().startRefusedCore(group, MemberKind.DATA, null, (_, _) -> {});
     try {
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < RETRY_DELAY.toNanos() || !areAllPeersHealthy(group)) {
+      while (System.nanoTime() - startNanos < RETRY_DELAY.toNanos() || !node.areAllPeersHealthy()) {
         if (signalSource.pollSignal() != null) {
           return;
         }
@@ -75,10 +74,5 @@ final class UnreadableStart {
       VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), group, node.getName());
       VolumeRoot.open(disk, owner, StorageOptions.DEFAULT.log().blockSize()).setDataAside();
     }
-  }
-
-  private boolean areAllPeersHealthy(GroupId group) {
-    return node.callCore(group, Replica::countHealthyPeers).exceptionally(_ -> 0L).join()
-        >= node.getConfig().getLayout().groupSize() - 1;
   }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** A member that has left its store closed after two read errors, in a group with a leader. */
 class ReadErrorRepairTest {
-  private record StubVolume(boolean hasStore, boolean isFetchingLaterImage)
+  private record StubVolume(boolean hasStore, boolean isFetchingImage, boolean isFetchingLaterImage)
       implements Member.OpenVolume {
     @Override
     public void setDataAside() {}
@@ -19,11 +19,13 @@ class ReadErrorRepairTest {
     public void close() {}
   }
 
-  private static final StubVolume IDLE = new StubVolume(false, false);
-  private static final StubVolume FETCHING = new StubVolume(false, true);
-  private static final StubVolume REPAIRED = new StubVolume(true, false);
+  private static final StubVolume IDLE = new StubVolume(false, false, false);
+  private static final StubVolume FETCHING = new StubVolume(false, true, true);
+  private static final StubVolume FETCHING_STALE = new StubVolume(false, true, false);
+  private static final StubVolume REPAIRED = new StubVolume(true, false, false);
 
   private final ReadErrorRepair repair = new ReadErrorRepair();
+  private boolean arePeersHealthy = true;
 
   @BeforeEach
   void startRepair() throws IOException {
@@ -58,9 +60,22 @@ class ReadErrorRepairTest {
     assertThat(repair.shouldOpenStore()).isTrue();
   }
 
+  @Test
+  void transferOfAStaleImageMayExceedTheTimeoutOnlyWhileAllOtherMembersVote() throws IOException {
+    checkProgress(FETCHING_STALE, /* isDiskFull= */ false, 60);
+    arePeersHealthy = false;
+
+    assertThatIOException()
+        .isThrownBy(() -> checkProgress(FETCHING_STALE, /* isDiskFull= */ false, 71));
+  }
+
   private void checkProgress(StubVolume volume, boolean isDiskFull, int elapsedSeconds)
       throws IOException {
     repair.checkProgress(
-        volume, isDiskFull, /* hasLeader= */ true, Duration.ofSeconds(elapsedSeconds).toNanos());
+        volume,
+        isDiskFull,
+        /* hasLeader= */ true,
+        () -> arePeersHealthy,
+        Duration.ofSeconds(elapsedSeconds).toNanos());
   }
 }
