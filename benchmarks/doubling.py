@@ -2,8 +2,10 @@
 """Doubles the groups of a local cluster under a checked closed loop. Each group has CPUs of its own."""
 
 import argparse
+import collections
 import contextlib
 import json
+import os
 import re
 import subprocess
 import tempfile
@@ -23,7 +25,7 @@ def parse_options():
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--concurrency", type=int, default=1024)
     parser.add_argument("--phase", type=int, default=20, help="seconds that are measured before and after the change")
-    parser.add_argument("--change", type=int, default=30, help="seconds that the change may take")
+    parser.add_argument("--change", type=int, default=45, help="seconds that the change may take")
     options = parser.parse_args()
     if len(options.group_cpus) % 2 or options.phase < 2 * PROGRESS_INTERVAL_SECONDS:
         parser.error(f"expected an even number of CPU lists, and a --phase of at least {2 * PROGRESS_INTERVAL_SECONDS}")
@@ -33,7 +35,7 @@ def parse_options():
 class Cluster(contextlib.ExitStack):
     def __init__(self, options):
         super().__init__()
-        self.options, self.started_names = options, set()
+        self.options, self.processes = options, {}
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         self.config_option = f"--config={self.directory}/config/cluster.toml"
 
@@ -41,7 +43,7 @@ class Cluster(contextlib.ExitStack):
         with open(self.directory / f"{log_name}.log", "w") as log:
             command = ["taskset", "-c", cpus, self.options.launcher, *arguments]
             process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
-        self.enter_context(process)
+        self.processes[log_name] = self.enter_context(process)
         self.callback(process.kill)
         return process
 
@@ -51,17 +53,27 @@ class Cluster(contextlib.ExitStack):
 
     def start_replicas(self):
         for name, group in re.findall(r"^(orders-(\d+)-\d+)\s", (self.directory / "config/addresses").read_text(), re.MULTILINE):
-            if name not in self.started_names:
-                self.started_names.add(name)
+            if name not in self.processes:
                 arguments = self.config_option, f"--name={name}", f"--volume={self.directory / name}"
                 self.start_command(self.options.group_cpus[int(group)], name, "replica", *arguments)
 
-    def measure_rate(self):
-        """Returns the requests per second of the progress lines that the next phase adds."""
-        first_index = len(self.read_totals())
+    def measure_phase(self):
+        """Returns the next phase's rate, and the CPUs that each group and the generator have used."""
+        first_index, start_seconds = len(self.read_totals()), self.read_cpu_seconds()
         time.sleep(self.options.phase)
         totals = self.read_totals()[first_index:]
-        return (totals[-1] - totals[0]) // (PROGRESS_INTERVAL_SECONDS * (len(totals) - 1))
+        cpu_seconds = self.read_cpu_seconds() - start_seconds
+        return {
+            "requests_per_second": (totals[-1] - totals[0]) // (PROGRESS_INTERVAL_SECONDS * (len(totals) - 1)),
+            "cpus": {name: round(seconds / self.options.phase, 2) for name, seconds in cpu_seconds.items()},
+        }
+
+    def read_cpu_seconds(self):
+        seconds = collections.Counter()
+        for name, process in self.processes.items():
+            user_ticks, system_ticks = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
+            seconds[name.rsplit("-", 1)[0]] += (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+        return seconds
 
     def read_totals(self):
         lines = PROGRESS_LINE.findall((self.directory / "load.log").read_text())
@@ -86,7 +98,7 @@ def main():
             f"--concurrency={options.concurrency}",
         )
         time.sleep(WARM_UP_SECONDS)
-        rate_before = cluster.measure_rate()
+        before = cluster.measure_phase()
         start_time = time.monotonic()
         cluster.run_command("add-groups", config_option, f"--total={2 * group_count}", "--no-wait")
         cluster.start_replicas()
@@ -96,9 +108,9 @@ def main():
         if change_seconds > options.change:
             raise SystemExit(f"the change took {change_seconds:.0f} s, but --change is {options.change}")
         time.sleep(options.change - change_seconds)
-        rate_after = cluster.measure_rate()
+        after = cluster.measure_phase()
         report = json.loads(load.communicate()[0])
-        result = {"rate_before": rate_before, "rate_after": rate_after, "factor": round(rate_after / rate_before, 2)}
+        result = {"before": before, "after": after, "factor": round(after["requests_per_second"] / before["requests_per_second"], 2)}
         result |= {field: report[field] for field in ("failed_request_count", "violation_count", "write_max_ms")}
         print(json.dumps(result | {"change_seconds": round(change_seconds)}))
         return load.returncode
