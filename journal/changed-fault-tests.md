@@ -521,3 +521,6 @@ These apply the table of weaker checks above.
 One check became looser, because it was wrong. `RestoresAreExact` dated a write by its entry's append, but the promise is about when it was sent.
 In seed 30155404 of 69423984, the clocks disagreed, and an entry was built at 3.497 s with exactly that upper bound. The core thread stalled, and appended it at 3.529 s, so a restore to 2.499 s seemed 30 ms too late.
 The check now takes the time at which the entry was built, which still follows the sending of all its writes. The 5,000 seeds above ran before this change.
+
+Its check of epochs was wrong too. In seed 31012372 of 9bc034e9, forced recoveries of both groups lost a move, and the ballot gave the slot back to its source with a lower epoch.
+The restored copy equalled the live one, but counted as outdated. The check now omits the writes that the restored history of their group has lost. All backup mutants are still caught.

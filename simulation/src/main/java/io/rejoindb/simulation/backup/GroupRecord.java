@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.simulation.host.ClientRequest;
@@ -35,6 +36,7 @@ final class GroupRecord implements Observer {
       long timeMillis,
       long clockErrorMillis,
       HistoryId historyId,
+      Term term,
       LogIndex index,
       SlotOwnership ownership) {}
 
@@ -83,12 +85,9 @@ final class GroupRecord implements Observer {
         .toList();
   }
 
-  /** Returns each ownership under which a write was acknowledged before {@code beforeMillis}. */
-  Stream<SlotOwnership> streamServedOwnerships(long beforeMillis) {
-    return acknowledgements.stream()
-        .filter(each -> each.timeMillis < beforeMillis)
-        .map(Acknowledgement::ownership)
-        .distinct();
+  /** Unlike {@link #listAcknowledgements}, it allows for no clock error. */
+  Stream<Acknowledgement> streamAcknowledgements(long beforeMillis) {
+    return acknowledgements.stream().filter(each -> each.timeMillis < beforeMillis);
   }
 
   long getMaxClockErrorMillis() {
@@ -147,6 +146,7 @@ final class GroupRecord implements Observer {
             ProcessClocks.getCorrectMillis(loop),
             Math.ceilDiv(core.getProcess().getClocks().getUndetectableError(), MILLISECOND),
             write.getHistoryId(),
+            position.term(),
             position.index(),
             OwnershipRows.readOwnership(
                 core.getStorage().getRows().getLatestRows(), initialSlots)));

@@ -111,7 +111,7 @@ final class RestoresAreExact {
       }
     }
     require(ownedSlots.equals(SlotSet.ALL), point, "has only slots " + ownedSlots);
-    restoredGroups.values().forEach(RestoredRows::checkCopyIsCurrent);
+    restoredGroups.values().forEach(rows -> rows.checkCopyIsCurrent(restoredGroups));
   }
 
   private void checkEpochs(RestorePoint point, SlotOwnership served, SlotOwnership restored) {
@@ -181,12 +181,26 @@ final class RestoresAreExact {
     /**
      * A slot belongs to the source of its move until that group's clock has reached the release.
      */
-    void checkCopyIsCurrent() {
+    void checkCopyIsCurrent(Map<GroupId, RestoredRows> restoredGroups) {
       SlotOwnership restored = readOwnership();
       long limitMillis = point.getCompleteTime().toEpochMilli() - record.getMaxClockErrorMillis();
-      site.records.values().stream()
-          .flatMap(other -> other.streamServedOwnerships(limitMillis))
-          .forEach(served -> checkEpochs(point, served, restored));
+      site.records.forEach((group, other) -> {
+        RestoredRows otherRows = restoredGroups.get(group);
+        other
+            .streamAcknowledgements(limitMillis)
+            .filter(write -> otherRows == null || !otherRows.hasLostWrite(write))
+            .map(Acknowledgement::ownership)
+            .distinct()
+            .forEach(served -> checkEpochs(point, served, restored));
+      });
+    }
+
+    /** Returns whether a forced recovery after {@code write} began this history without it. */
+    private boolean hasLostWrite(Acknowledgement write) {
+      LogEntry inherited = record.findEntry(backup.historyId(), write.index());
+      return !write.historyId().equals(backup.historyId())
+          && record.hasStartedServing(backup.historyId(), write.timeMillis(), Long.MAX_VALUE)
+          && (inherited == null || !inherited.position().term().equals(write.term()));
     }
 
     void checkWrites() {
