@@ -67,13 +67,16 @@ build_c_libraries() {
     "$sources/c/jvm_library.c" c/unsupported.c -o server/libjvm.so
   echo "INPUT(\"$output_directory/libjvm.so\")" >c/libjvm.a
   gcc -O2 -fPIC -c -Ic "-I$JAVA_HOME/include"{,/linux} "$sources/c/runtime_support.c" -o c/runtime_support.o
+  gcc -O2 -fPIC -c "$sources/c/checksums.c" -o c/checksums.o
 }
 
 compile_java_sources() {
   local files
   mapfile -t files < <(find "$sources/java" -name '*.java')
   "$JAVA_HOME/bin/javac" -proc:none -nowarn -d classes -cp "builder/*:$image/lib/*" "${files[@]}"
-  "$JAVA_HOME/bin/javac" -d builder-patch "$sources/builder/ProgressReporterCHelper.java"
+  "$JAVA_HOME/bin/javac" -proc:none -d builder-patch -cp "builder/*" --add-modules jdk.internal.vm.ci \
+    --add-exports jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED \
+    "$sources"/builder/{InliningUtilities,ProgressReporterCHelper}.java
   "$JAVA_HOME/bin/java" "$sources/builder/ListExports.java" >exports.options
 }
 
@@ -99,7 +102,8 @@ run_builder() {
     --patch-module "org.graalvm.nativeimage.builder=$PWD/builder-patch" \
     --module org.graalvm.nativeimage.builder/com.oracle.svm.hosted.NativeImageGeneratorRunner \
     -imagecp "$PWD/classes$(printf ':%s' "${jars[@]}")" "${image_options[@]}" \
-    "-H:Path=$output_directory" "-H:CLibraryPath=$PWD/c" "-H:NativeLinkerOption=$PWD/c/runtime_support.o"
+    "-H:Path=$output_directory" "-H:CLibraryPath=$PWD/c" "-H:NativeLinkerOption=$PWD/c/"{runtime_support,checksums}.o \
+    -H:NativeLinkerOption=-lz "-H:NativeLinkerOption=-Wl,-T,$sources/builder/sections.ld"
 }
 
 rm -rf "$work_directory" "$image/lib/server-failure"

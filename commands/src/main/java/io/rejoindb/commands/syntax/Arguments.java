@@ -109,7 +109,7 @@ public record Arguments(String commandName, byte[][] words) {
       return false;
     }
     for (int index = 0; index < prefix.length(); index++) {
-      if (Character.toLowerCase(word[index] & 0xff) != prefix.charAt(index)) {
+      if (convertToLowerCase(word[index]) != prefix.charAt(index)) {
         return false;
       }
     }

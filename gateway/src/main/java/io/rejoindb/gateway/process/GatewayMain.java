@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.process;
 
+import io.rejoindb.platform.disk.HugeCodePages;
 import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.FileReloader;
@@ -29,6 +30,7 @@ public final class GatewayMain {
   /** Serves until SIGTERM or SIGINT, and then halts the JVM. Returns only by an exception. */
   public static void run(ClusterConfig config, GatewayOptions options)
       throws IOException, InterruptedException {
+    HugeCodePages.requestSoon();
     new GatewayMain(config, options).serveClients(options);
   }
 

@@ -9,11 +9,11 @@ import java.util.zip.CRC32C;
 final class Crc32cSubstitution {
   @Substitute
   static int updateBytes(int crc, byte[] bytes, int offset, int end) {
-    return GlueFunctions.updateCrcFromArray(crc, bytes, offset, end - offset);
+    return GlueFunctions.updateCrc32cFromArray(crc, bytes, offset, end - offset);
   }
 
   @Substitute
   static int updateDirectByteBuffer(int crc, long address, int offset, int end) {
-    return GlueFunctions.updateCrc(crc, address + offset, end - offset);
+    return GlueFunctions.updateCrc32c(crc, address + offset, end - offset);
   }
 }

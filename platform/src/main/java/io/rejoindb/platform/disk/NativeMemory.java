@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Large regions outside the heap, through the downcall that is already linked for file access. */
 public final class NativeMemory {
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
 

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.platform.disk.HugeCodePages;
 import io.netty.channel.ChannelInitializer;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.platform.disk.LocalDisk;
@@ -29,6 +30,7 @@ public final class ServerMain {
    */
   public static int run(ServerOptions options) {
     prepareJvm(options.kind());
+    HugeCodePages.requestSoon();
     PrintStream standardError = System.err;
     ServerProcess process = new ServerProcess(options, standardError::println);
     // SLF4J writes to System.err on the calling thread, which a full pipe would block.
