@@ -74,9 +74,7 @@ compile_java_sources() {
   local files
   mapfile -t files < <(find "$sources/java" -name '*.java')
   "$JAVA_HOME/bin/javac" -proc:none -nowarn -d classes -cp "builder/*:$image/lib/*" "${files[@]}"
-  "$JAVA_HOME/bin/javac" -proc:none -d builder-patch -cp "builder/*" --add-modules jdk.internal.vm.ci \
-    --add-exports jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED \
-    "$sources"/builder/{InliningUtilities,ProgressReporterCHelper}.java
+  "$JAVA_HOME/bin/javac" -d builder-patch "$sources/builder/ProgressReporterCHelper.java"
   "$JAVA_HOME/bin/java" "$sources/builder/ListExports.java" >exports.options
 }
 
