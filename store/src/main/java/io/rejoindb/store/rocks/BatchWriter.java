@@ -1,5 +1,6 @@
 package io.rejoindb.store.rocks;
 
+import org.rocksdb.PerfLevel;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.RocksDB;
@@ -35,6 +36,8 @@ final class BatchWriter implements AutoCloseable {
   }
 
   void writeBatch(WriteBatch batch) throws RocksDBException {
+    // The level is that of the calling thread. By default it counts every comparison of keys.
+    database.setPerfLevel(PerfLevel.DISABLE);
     while (!tryWriteBatch(batch)) {
       if (database.getLongProperty("rocksdb.is-write-stopped") == 0) {
         // Writes are only slowed, and the failed attempt has already replaced a full memtable.
