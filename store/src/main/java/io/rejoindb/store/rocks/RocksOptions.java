@@ -130,11 +130,9 @@ public final class RocksOptions implements AutoCloseable {
   }
 
   private static ColumnFamilyOptions createFamilyOptions() {
-    // The Java API has no setters for these.
+    // Evicts the blocks of deleted files, so that a small store never fills the block cache. The
+    // Java API has no setter.
     Properties properties = new Properties();
-    // An insertion searches from the previous one with the same family and slot.
-    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "rocksdb.CappedPrefix.3");
-    // Evicts the blocks of deleted files, so that a small store never fills the block cache.
     properties.setProperty("uncache_aggressiveness", "10000");
     return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setMemtableMaxRangeDeletions(256)
