@@ -1,9 +1,9 @@
 package io.rejoindb.gateway.process;
 
-import io.rejoindb.platform.disk.HugeCodePages;
 import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.FileReloader;
+import io.rejoindb.platform.disk.HugeCodePages;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -7,7 +7,9 @@ import com.oracle.svm.core.annotate.TargetClass;
 import org.graalvm.word.Pointer;
 import org.graalvm.word.UnsignedWord;
 
-/** Copies primitive arrays and buffers with vector instructions. The original moves one word each. */
+/**
+ * Copies primitive arrays and buffers with vector instructions. The original moves one word each.
+ */
 @TargetClass(UnmanagedMemoryUtil.class)
 final class CopySubstitution {
   @Substitute

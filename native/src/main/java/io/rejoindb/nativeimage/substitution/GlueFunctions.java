@@ -2,14 +2,14 @@ package io.rejoindb.nativeimage.substitution;
 
 import static org.graalvm.nativeimage.c.function.CFunction.Transition.NO_TRANSITION;
 
-import org.graalvm.word.UnsignedWord;
-import org.graalvm.word.Pointer;
 import com.oracle.svm.core.Uninterruptible;
 import com.oracle.svm.core.hub.LayoutEncoding;
 import com.oracle.svm.core.snippets.KnownIntrinsics;
 import jdk.graal.compiler.word.Word;
 import org.graalvm.nativeimage.c.function.CFunction;
 import org.graalvm.nativeimage.c.type.CCharPointer;
+import org.graalvm.word.Pointer;
+import org.graalvm.word.UnsignedWord;
 
 /** The functions of {@code native/src/main/c} and of the C library that substitutions call. */
 final class GlueFunctions {

@@ -59,7 +59,9 @@ class ChecksumsTest {
         int offset = length % 17;
         expected.update(bytes, offset, length);
         crc = (int) update.invokeExact(crc, segment.asSlice(offset), (long) length);
-        assertThat(crc ^ inversionMask).as("length %d", length).isEqualTo((int) expected.getValue());
+        assertThat(crc ^ inversionMask)
+            .as("length %d", length)
+            .isEqualTo((int) expected.getValue());
       }
     }
   }

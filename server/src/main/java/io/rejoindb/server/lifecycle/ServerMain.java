@@ -1,8 +1,8 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.platform.disk.HugeCodePages;
 import io.netty.channel.ChannelInitializer;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.platform.disk.HugeCodePages;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.server.ExitCode;
 import io.rejoindb.server.ServerOptions;

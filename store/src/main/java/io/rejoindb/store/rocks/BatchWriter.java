@@ -1,8 +1,8 @@
 package io.rejoindb.store.rocks;
 
-import org.rocksdb.PerfLevel;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.rocksdb.PerfLevel;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
