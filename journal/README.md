@@ -101,6 +101,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [diagnosis](diagnosis.md): Finding the cause of a slow group
 - [security-changes](security-changes.md): Rotating secrets, enabling TLS, and generated manifests
 - [native-executable](native-executable.md): Compiling the servers ahead of time
+- [native-speed](native-speed.md): Huge pages, copies, checksums and threads of the native executable
 - [launcher](launcher.md): Building while replicas run
 - [jvm-options](jvm-options.md): JVM options and the AOT cache
 

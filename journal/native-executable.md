@@ -96,5 +96,4 @@ The AOT cache stays, because the administration commands and the fallback run on
 
 ## Not done
 
-- An average follower has 16 threads, and a leader up to 28. The request path's pools keep their threads for as long as any of them is used once a minute.
-- An inlining rule that ignores the paths which only throw, and a profile-guided one, were not tried.
+A profile-guided inlining rule was not tried. [native-speed.md](native-speed.md) has the later work on speed and threads.
