@@ -1,5 +1,7 @@
 package io.rejoindb.records;
 
+import java.util.stream.Stream;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -210,6 +212,24 @@ class PartitionedIndexTest {
     assertThat(recordGroup.call("RJ.TXN {r} DO 4 EVAL " + script + " 1 {r}"))
         .contains("values to partitioned indexes; split it");
     assertThat(recordGroup.call("DBSIZE")).isEqualTo("0");
+  }
+
+  @Test
+  void largeRequestsDoNotDisplaceEachOthersPermits() {
+    createIndex();
+    String script = "for\ti=1,12000\tdo\tredis.call('HSET',KEYS[1]..i,'tag',i)\tend";
+    cluster.isHeld = carries(RowOperation.Kind.PUT);
+    List<SteppedConnection> connections =
+        Stream.of("a", "b", "c")
+            .map(prefix -> connect().send("EVAL " + script + " 1 {r}o" + prefix))
+            .toList();
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(cluster.messages.stream().mapToInt(message -> listOperations(message).size()).sum())
+        .isEqualTo(24_000);
+
+    cluster.isHeld = _ -> false;
+    connections.forEach(this::waitForReplies);
+    assertThat(recordGroup.call("DBSIZE")).isNotEqualTo("0");
   }
 
   @Test

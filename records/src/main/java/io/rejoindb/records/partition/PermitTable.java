@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PermitTable implements RowPermits {
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int MAX_BYTES = 2 * RemoteRowChanges.MAX_REQUIRED_BYTES;
+
+  /** Is also the lifetime while the table is full. */
+  private static final long EXPIRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long FULL_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final WriterHandle writer;
   private final RowSender sender;
@@ -64,14 +68,21 @@ final class PermitTable implements RowPermits {
     this.sender = sender;
   }
 
+  /** Takes all of a request's rows or none, so that large requests cannot displace each other. */
   @Override
   public @Nullable PendingPermit requestPermits(List<RowKey> rows) {
+    boolean wasFull = isFull();
     Permit oldestPending = null;
     for (RowKey row : rows) {
       SlotEpoch slotEpoch =
           writer.getKeyspace().getOwnership().getEpoch(LookupRows.getRecordSlot(row));
       Permit permit = permits.get(row);
       if (permit == null || !permit.slotEpoch.equals(slotEpoch)) {
+        if (wasFull) {
+          Permit placeholder = new Permit(slotEpoch);
+          writer.scheduleTask(FULL_POLL_INTERVAL_NANOS, placeholder::notifyListeners);
+          return placeholder;
+        }
         permit = requestPermit(row, slotEpoch);
       }
       if (!permit.isGranted
@@ -79,8 +90,11 @@ final class PermitTable implements RowPermits {
         oldestPending = permit;
       }
     }
-    // The request of a later row may have evicted it, and then nothing would notify its listeners.
-    return oldestPending != null && oldestPending.isRevoked ? requestPermits(rows) : oldestPending;
+    return oldestPending;
+  }
+
+  private boolean isFull() {
+    return sizeBytes > RemoteRowChanges.MAX_REQUIRED_BYTES;
   }
 
   @Override
@@ -105,9 +119,6 @@ final class PermitTable implements RowPermits {
   private Permit requestPermit(RowKey row, SlotEpoch slotEpoch) {
     revokePermit(row);
     sizeBytes += RemoteRowChanges.estimateHeapBytes(row);
-    while (sizeBytes > MAX_BYTES) {
-      evictOldestPermit();
-    }
     Permit permit = new Permit(slotEpoch);
     permits.put(row, permit);
     scheduleExpiry();
@@ -135,11 +146,11 @@ final class PermitTable implements RowPermits {
     }
     isExpiryScheduled = true;
     writer.scheduleTask(
-        LIFETIME_NANOS / 10,
+        EXPIRY_INTERVAL_NANOS,
         () -> {
           while (!permits.isEmpty()
               && writer.getNanos() - permits.sequencedValues().getFirst().requestNanos
-                  > LIFETIME_NANOS) {
+                  > (isFull() ? EXPIRY_INTERVAL_NANOS : LIFETIME_NANOS)) {
             evictOldestPermit();
           }
           isExpiryScheduled = false;
