@@ -1,5 +1,7 @@
 package io.rejoindb.server.moves;
 
+import java.util.concurrent.Future;
+
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -32,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class MoveLink {
   private static final long CHECK_INTERVAL_MILLIS = 50;
 
-  /** A link without a reply for this long is closed, whether it is unused or its peer is stuck. */
+  /** Outlasts the pauses between the partitioned writes that one of 400 groups sends to another. */
+  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+
+  /** A link with requests and no reply for this long is closed. */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop eventLoop;
@@ -41,6 +46,8 @@ final class MoveLink {
   private final Map<Long, Consumer<MoveReply>> callbacks = new LinkedHashMap<>();
   private final List<Frame<MoveRequest>> unsentFrames = new ArrayList<>();
   private @Nullable Channel channel;
+  private @Nullable Future<?> idleTimer;
+  private boolean isCheckScheduled;
   private long lastNumber;
   private long lastProgressNanos = System.nanoTime();
   private boolean isClosed;
@@ -69,7 +76,6 @@ final class MoveLink {
     this.isPeerCurrent = isPeerCurrent;
     this.onClosed = onClosed;
     connection.whenCompleteAsync((connected, _) -> attachChannel(connected), eventLoop);
-    scheduleCheck();
   }
 
   /** Answers the requests on the other end of a link. */
@@ -94,17 +100,11 @@ final class MoveLink {
     callbacks.put(++lastNumber, callback);
     unsentFrames.add(new Frame<>(lastNumber, request));
     sendFrames();
+    scheduleCheck();
   }
 
   boolean isClosed() {
     return isClosed;
-  }
-
-  void closeIfStale() {
-    if (!isPeerCurrent.getAsBoolean()
-        || System.nanoTime() - lastProgressNanos > REPLY_TIMEOUT_NANOS) {
-      close();
-    }
   }
 
   private void attachChannel(@Nullable Channel connected) {
@@ -134,14 +134,27 @@ final class MoveLink {
     requireNonNull(callbacks.remove(frame.number), "a reply has no request").accept(frame.message);
   }
 
+  /** Only a link with requests is polled, since a leader may have one to every group. */
   private void scheduleCheck() {
-    Runnable check =
-        () -> {
-          closeIfStale();
-          scheduleCheck();
-        };
-    if (!isClosed) {
-      eventLoop.schedule(check, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    if (isCheckScheduled || isClosed) {
+      return;
+    }
+    if (idleTimer != null) {
+      idleTimer.cancel(false);
+    }
+    isCheckScheduled = true;
+    var _ = eventLoop.schedule(this::checkProgress, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void checkProgress() {
+    isCheckScheduled = false;
+    if (callbacks.isEmpty()) {
+      idleTimer = eventLoop.schedule(this::close, IDLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } else if (!isPeerCurrent.getAsBoolean()
+        || System.nanoTime() - lastProgressNanos > REPLY_TIMEOUT_NANOS) {
+      close();
+    } else {
+      scheduleCheck();
     }
   }
 
