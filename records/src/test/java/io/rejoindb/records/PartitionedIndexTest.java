@@ -1,7 +1,5 @@
 package io.rejoindb.records;
 
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -217,19 +215,19 @@ class PartitionedIndexTest {
   @Test
   void largeRequestsDoNotDisplaceEachOthersPermits() {
     createIndex();
-    String script = "for\ti=1,12000\tdo\tredis.call('HSET',KEYS[1]..i,'tag',i)\tend";
+    String tags = String.join(",", IntStream.range(0, 1_000).mapToObj(Integer::toString).toList());
     cluster.isHeld = carries(RowOperation.Kind.PUT);
     List<SteppedConnection> connections =
-        Stream.of("a", "b", "c")
-            .map(prefix -> connect().send("EVAL " + script + " 1 {r}o" + prefix))
+        IntStream.range(0, 40)
+            .mapToObj(number -> connect().send("HSET {r}o" + number + " tag " + tags))
             .toList();
     cluster.runFor(Duration.ofMillis(100));
     assertThat(cluster.messages.stream().mapToInt(message -> listOperations(message).size()).sum())
-        .isEqualTo(24_000);
+        .isBetween(10_000, 20_000);
 
     cluster.isHeld = _ -> false;
-    connections.forEach(this::waitForReplies);
-    assertThat(recordGroup.call("DBSIZE")).isNotEqualTo("0");
+    assertThat(connections)
+        .allSatisfy(each -> assertThat(waitForReplies(each)).containsExactly("1"));
   }
 
   @Test
