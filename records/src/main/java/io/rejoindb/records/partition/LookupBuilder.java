@@ -31,16 +31,20 @@ import org.jspecify.annotations.Nullable;
  * groups forget their builds before it unlocks any, so no survey sees what preceded that loss.
  */
 final class LookupBuilder {
-  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 128 << 10;
 
-  /** Limits a page to a thousand records, or half as many with one row each. */
+  /** Limits a page to 500 records, or half as many with one row each. */
   private static final int ROW_OVERHEAD_BYTES = 256;
 
   /** A page keeps no value, which costs only the time to read it. */
   private static final int VALUE_DISCOUNT = 8;
 
-  private static final int MAX_PUT_COUNT = 512;
+  private static final int MAX_PUT_COUNT = 256;
 
+  /** The build takes a quarter of the time, unless a page has waited for another group. */
+  private static final int PAUSE_FACTOR = 3;
+
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final WriterHandle writer;
@@ -128,7 +132,6 @@ final class LookupBuilder {
     return RowKeys.forRecord(slot, new byte[0]);
   }
 
-  /** Then pauses for as long as the page took, which leaves the writes half of the time. */
   private void putRows(Page page, long startNanos) {
     if (isStopped) {
       return;
@@ -139,7 +142,7 @@ final class LookupBuilder {
         page.nextState.writeState(keyspace);
         writer.addCommitAction(committedIndex ->
             writer.scheduleTask(
-                Math.min(writer.getNanos() - startNanos, POLL_INTERVAL_NANOS),
+                Math.min(PAUSE_FACTOR * (writer.getNanos() - startNanos), MAX_PAUSE_NANOS),
                 () -> buildPage(committedIndex)));
       });
       return;
