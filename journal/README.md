@@ -55,6 +55,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [scripts](scripts.md): An interpreter of our own, its limits, and the script cache
 - [pubsub](pubsub.md): Messages as annotations of the log, and subscriptions that survive leaders and moves
 - [local-indexes](local-indexes.md): Index rows ordered by value, one catalog for all groups, and the pace of a build
+- [partitioned-indexes](partitioned-indexes.md): Who writes a row ahead of its record, and why its removal cannot race with a write
 - [streams-and-blocking](streams-and-blocking.md): Streams in one rank tree, blocking by repeated attempts, and the speed of collections
 - [record-cache](record-cache.md): The row cache, and prefetching
 - [exactly-once-tokens](exactly-once-tokens.md): The token table of `RJ.ONCE`
