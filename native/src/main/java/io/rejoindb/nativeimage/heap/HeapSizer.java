@@ -18,7 +18,19 @@ final class HeapSizer {
 
   private static final long MIN_OLD_GROWTH_BYTES = 8 << 20;
 
+  /**
+   * What a busy process promotes may all be live, as when thousands of clients connect. So its old
+   * generation may grow by this multiple of what its eden has grown, up to the limit below.
+   */
+  private static final int BUSY_GROWTH_FACTOR = 8;
+
+  private static final long MAX_BUSY_GROWTH_BYTES = 256 << 20;
+
   private long edenBytes = MIN_EDEN_BYTES;
+
+  /** The largest size of eden since the last complete collection. */
+  private long peakEdenBytes = MIN_EDEN_BYTES;
+
   private long lastCollectionNanos;
   private long liveBytes;
   private boolean isCompleteCollectionDue;
@@ -43,12 +55,22 @@ final class HeapSizer {
     long limitBytes = Math.min(MAX_EDEN_BYTES, maxEdenBytes);
     edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(targetBytes, limitBytes));
     lastCollectionNanos = nowNanos;
-    long allowedGrowthBytes = Math.max(Math.max(MIN_OLD_GROWTH_BYTES, edenBytes), liveBytes / 2);
-    isCompleteCollectionDue = isQuiet || oldBytes > liveBytes + allowedGrowthBytes;
+    peakEdenBytes = Math.max(peakEdenBytes, edenBytes);
+    isCompleteCollectionDue = isQuiet || oldBytes > liveBytes + computeAllowedGrowth(maxEdenBytes);
+  }
+
+  private long computeAllowedGrowth(long maxEdenBytes) {
+    long busyGrowthBytes =
+        Math.min(
+            BUSY_GROWTH_FACTOR * (peakEdenBytes - MIN_EDEN_BYTES),
+            Math.min(MAX_BUSY_GROWTH_BYTES, maxEdenBytes));
+    return Math.max(
+        Math.max(MIN_OLD_GROWTH_BYTES, edenBytes), Math.max(busyGrowthBytes, liveBytes / 2));
   }
 
   void recordCompleteCollection(long oldBytes) {
     liveBytes = oldBytes;
+    peakEdenBytes = edenBytes;
     isCompleteCollectionDue = false;
   }
 }

@@ -45,6 +45,16 @@ class HeapSizerTest {
     assertThat(sizer.isCompleteCollectionDue()).isEqualTo(isExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"256, 224, false", "256, 225, true", "64, 64, false", "64, 65, true"})
+  void oldGenerationOfABusyProcessMayGrowFurther(long limitMib, long oldMib, boolean isExpected) {
+    fillEdenRepeatedly(128, limitMib);
+
+    sizer.recordYoungCollection(nowNanos + SECOND_NANOS, oldMib << 20, limitMib << 20);
+
+    assertThat(sizer.isCompleteCollectionDue()).isEqualTo(isExpected);
+  }
+
   private void fillEdenRepeatedly(long mibPerSecond, long limitMib) {
     for (int count = 0; count < 10; count++) {
       nowNanos += SECOND_NANOS * sizer.getEdenBytes() / (mibPerSecond << 20);
