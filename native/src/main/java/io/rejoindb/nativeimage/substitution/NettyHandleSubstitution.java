@@ -3,6 +3,7 @@ package io.rejoindb.nativeimage.substitution;
 import com.oracle.svm.core.annotate.Substitute;
 import com.oracle.svm.core.annotate.TargetClass;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls directly what Netty calls through method handles, which the executable would interpret for
@@ -29,7 +30,7 @@ final class NettyHandleSubstitution {
   }
 
   @Substitute
-  static boolean isVirtualThread(Thread thread) {
-    return thread.isVirtual();
+  static boolean isVirtualThread(@Nullable Thread thread) {
+    return thread != null && thread.isVirtual();
   }
 }
