@@ -50,6 +50,9 @@ final class GroupRouter implements LeaderSearch.Listener {
   private @Nullable Throwable routingFailure;
   private long nextProbeNanos;
 
+  /** Lets the timer skip the idle groups, which in a large cluster are most. */
+  private boolean isTickNeeded;
+
   GroupRouter(IoContext context, GroupLayout layout, SlotRouter slotRouter, LoadShedder shedder) {
     this.context = context;
     this.groupId = layout.groupId();
@@ -102,11 +105,13 @@ final class GroupRouter implements LeaderSearch.Listener {
     if (address != null && other.groupId == groupId && !hasEstablishedConnection()) {
       setLeader(address);
       connections.connectToLeader(address);
+      isTickNeeded = true;
     }
   }
 
   void route(Call<?> call) {
     call.setRouter(this);
+    isTickNeeded = true;
     ServerAddress current = leader;
     if (current == null) {
       awaitingLeader.addOrFail(call);
@@ -142,6 +147,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Retries {@code call} after an exponential backoff, or as soon as the leader changes. */
   void retryAfterBackoff(Call<?> call) {
     inBackoff.addOrFail(call);
+    isTickNeeded = true;
     startSearchIfDue(context.getNanos());
     int attemptCount = call.getFailedAttemptCount();
     Runnable retry =
@@ -260,6 +266,9 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   /** Runs the timers, and returns whether they must run again even if no new call arrives. */
   boolean runTick(long nowNanos) {
+    if (!isTickNeeded) {
+      return false;
+    }
     connections.closeStaleConnections(nowNanos);
     long probeDelayNanos = context.probeDelay().getNanos(nowNanos);
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
@@ -276,7 +285,8 @@ final class GroupRouter implements LeaderSearch.Listener {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       slotRouter.requestTopology();
     }
-    return hasCalls || shedder.isShedding();
+    isTickNeeded = hasCalls || shedder.isShedding();
+    return isTickNeeded;
   }
 
   void drainWaitingCalls(Consumer<Call<?>> consumer) {
