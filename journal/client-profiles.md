@@ -111,6 +111,9 @@ The connection stays, so nothing is shuffled. The price is a second failed call 
 
 A redirection within the group no longer waits for a pause. Until then, the rest of a pipeline got the same `MOVED`, which put it ahead of the start's resend if that came back behind it.
 
+The final form passed 24 runs of `countersStayExactWhileTheirSlotAndLeadershipReturn` with each library, on the JVM at a load average of 65 to 95.
+So did five asyncio processes with 2 to 16 callers and one of ioredis, in one run of 40 moves and 40 transfers.
+
 `StockClientsTest` has a stalled pipeline of each library. The tests of `PipelineOrderTest` that expected `ASK` three times and then a close, or an execution after a refusal of ioredis, were replaced: they stated the old rules.
 
 ## What remains

@@ -57,4 +57,20 @@ Against 5,000 connections that each wait for their replies, a light one still ge
 One run of the same 9,980 connections, on four cores at a load average of 64, had a slowest write of 409 and 358 ms in two stops, and of 620 ms in a `move-leader`.
 So a stop costs no more than the reconnections that any leader change causes. 55 and 10 writes met the close of an idle connection. Nothing was changed; a [gateway](gateway-ordering.md#measurements) avoids both.
 
-The delay has no deterministic test. It is the CPU time of the reconnections, and their count, one for each direct client, is the same whether the delay is short or long.
+## The delay was garbage collection
+
+The guess above, the CPU time of the reconnections, was wrong. In a profile the collector had a third of the samples. A connection is about 165 objects and 6 KB, all of which stay live,
+so the successor ran a full collection each time that its old generation had grown by half, and freed nothing. `HeapSizer` now lets a busy process's old generation grow by up to 256 MiB first.
+
+9,500 connections of a program in C each incremented their own counter every 2 s, on a native group of three. All ran with raised priority on four vCPUs of an AMD EPYC VM with a load average of 95. Three stops each, alternately; no count was wrong.
+
+| | Slowest write, ms | Full collections at the new leader, ms | Longest young collection, ms |
+| --- | --- | --- | --- |
+| a2d63a79 | 291, 56, 313 | 134 and 259; 75, 217 and 217; 153 and 264 | 69, 67, 60 |
+| With the larger allowance | 75, 94, 105 | None | 57, 64, 63 |
+
+The second run of a2d63a79 had a write of 244 ms before the signal instead; its leader had presumably changed by then.
+
+The rest is the young collections, which copy the new connections. A later full collection still takes 0.2 to 0.3 s with so many connections; only fewer objects or a concurrent collector would shorten it.
+Two options were not built. Telling the collector the number of connections would couple it to the server. A longer forwarding would not help, since these clients already return over 2 s.
+`HeapSizerTest.oldGenerationOfABusyProcessMayGrowFurther` tests the rule, but no deterministic test shows the delay.

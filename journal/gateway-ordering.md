@@ -67,4 +67,37 @@ One client's pipelines of 100 `SET`s ran at 4,396, 13,158 and 13,889 a second by
 Two later rounds of unpipelined requests ran on a native gateway without raised inlining limits, on one shared vCPU. It spent 12 to 16 µs in user space and 11 to 14 in the kernel for each, and twemproxy 3 to 4 and 12 to 17.
 So the system calls are no more than twemproxy's. The rest is spread over Netty (15% of the samples), the runtime (13%), `connection` (10%) and `gateway` (5%), with no method above 2.5%. No change was made.
 
+### The native executable
+
+One thread, 50 clients without pipelines, 100-byte values, and a native group of three. All ran with raised priority on four vCPUs of the same kind of VM, at a load average of 95. Three rounds, alternately.
+
+| µs | a2d63a79 | Without method handles | twemproxy 0.5.0 | Direct |
+| --- | --- | --- | --- | --- |
+| `GET`, user time | 10.6, 8.2, 9.6 | 10.0, 10.6, 9.6 | 2.8, 3.4, 2.8 | |
+| `GET`, kernel time | 5.2, 6.4, 5.6 | 5.4, 4.8, 5.2 | 6.0, 5.8, 6.4 | |
+| `SET`, user time | 16.2, 16.4, 15.6 | 14.4, 13.6, 13.8 | 3.8, 3.0, 3.6 | |
+| `SET`, kernel time | 6.4, 6.4, 7.4 | 5.6, 6.6, 6.2 | 7.4, 7.8, 7.0 | |
+| Median `GET` of one client | 143, 175, 151 | 127, 183, 143 | 135, 135, 127 | 95, 87, 87 |
+| Median `SET` of one client | 791, 775, 935 | 831, 783, 663 | 695, 663, 623 | 623, 639, 591 |
+
+`PING` took 23 µs, so the target allows 73. **Both targets are missed:** a `SET` gains 72 to 208 µs, and a core relays 0.55 to 0.6 of twemproxy's requests.
+
+The floor is the kernel's 5 to 6 µs, for one receive and one send on the client's socket; the replicas' sockets are batched. So the target leaves about 4 µs of user time, a third of today's.
+The profile has one avoidable item of any size, and no other method above 2.3%:
+
+- Netty copies every array into a buffer through a method handle, which the executable interpreted. That was 5% of a `SET`'s samples, and is substituted now, for replicas too. A `GET` shows no gain beyond the noise.
+- Netty's channels, its buffers' checks and its allocator have 9%, 9% and 4%. The monitors of the memory accounts have 3%, and the clock 2%. Removing all five would still leave twice the allowance, so none was tried.
+
+Meeting the target would take a second request path that forwards undecoded bytes without Netty, with its own ordering, tokens and memory limits. It was not built.
+
+### Many groups
+
+The client's timer visited every group each 10 ms while any call was pending. It now skips the groups without a call since their last visit, also in the Java client.
+A native gateway got 200 `GET`s per second for random keys, and a mock server stood for the groups. Its CPU time, in ms per second, on the same machine:
+
+| | 400 groups | One group |
+| --- | --- | --- |
+| a2d63a79 | 56, 58, 64 | 25 |
+| Skipping idle groups | 29, 30, 35 | 31 |
+
 The missed targets have no deterministic test, because they compare the CPU time and latency of two programs.
