@@ -92,7 +92,7 @@ Meeting the target would take a second request path that forwards undecoded byte
 
 ### Many groups
 
-The client's timer visited every group each 10 ms while any call was pending. It now skips the groups without a call since their last visit, also in the Java client.
+The client's timer visited every group each 10 ms while any call was pending. It now skips the groups without a call since their last visit. The Java client still updates each group's load limit, and was not measured.
 A native gateway got 200 `GET`s per second for random keys, and a mock server stood for the groups. Its CPU time, in ms per second, on the same machine:
 
 | | 400 groups | One group |

@@ -266,16 +266,20 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   /** Runs the timers, and returns whether they must run again even if no new call arrives. */
   boolean runTick(long nowNanos) {
-    if (!isTickNeeded) {
-      return false;
+    isTickNeeded = isTickNeeded && checkConnections(nowNanos);
+    if (context.settings().isProxy()) {
+      return isTickNeeded;
     }
+    shedder.updateLimit(nowNanos);
+    return isTickNeeded || shedder.isShedding();
+  }
+
+  /** Returns whether calls are pending. */
+  private boolean checkConnections(long nowNanos) {
     connections.closeStaleConnections(nowNanos);
     long probeDelayNanos = context.probeDelay().getNanos(nowNanos);
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);
-    }
-    if (!context.settings().isProxy()) {
-      shedder.updateLimit(nowNanos);
     }
     boolean hasCalls =
         connections.hasPendingRequests() || !awaitingLeader.isEmpty() || !inBackoff.isEmpty();
@@ -285,8 +289,7 @@ final class GroupRouter implements LeaderSearch.Listener {
       search.closeSilentConnections(nowNanos, GroupConnections.SILENCE_TIMEOUT_NANOS);
       slotRouter.requestTopology();
     }
-    isTickNeeded = hasCalls || shedder.isShedding();
-    return isTickNeeded;
+    return hasCalls;
   }
 
   void drainWaitingCalls(Consumer<Call<?>> consumer) {

@@ -14,7 +14,8 @@ final class NettyHandleSubstitution {
   private NettyHandleSubstitution() {}
 
   @Substitute
-  static ByteBuffer absolutePut(ByteBuffer target, int index, byte[] source, int offset, int length) {
+  static ByteBuffer absolutePut(
+      ByteBuffer target, int index, byte[] source, int offset, int length) {
     return target.put(index, source, offset, length);
   }
 
