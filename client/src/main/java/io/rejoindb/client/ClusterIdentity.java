@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class ClusterIdentity {
 
   private final AtomicReference<@Nullable String> clusterId;
   private final ConcurrentHashMap<Integer, Watermark> watermarks = new ConcurrentHashMap<>();
+  private final AtomicInteger clearCount = new AtomicInteger();
 
   ClusterIdentity(@Nullable String clusterId, List<Watermark> initialWatermarks) {
     this.clusterId = new AtomicReference<>(clusterId);
@@ -56,6 +58,12 @@ final class ClusterIdentity {
   void clearWatermarks() {
     watermarks.clear();
     slotEpochs.clearOwners();
+    clearCount.incrementAndGet();
+  }
+
+  /** A session that was requested at a lower count may have a cleared watermark. */
+  int getClearCount() {
+    return clearCount.get();
   }
 
   /** Pins the cluster id in a reply to {@code RJ.WATERMARK}; false if another id is pinned. */

@@ -114,9 +114,17 @@ final class GroupConnections {
     }
     Connection promoted = standbyConnections.remove(0);
     // The watermark has advanced since the handshake. A mismatch fails the calls that follow.
-    promoted.send(
-        Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));
+    renewSession(promoted);
     return promoted;
+  }
+
+  void renewSessions() {
+    openConnections.forEach(this::renewSession);
+  }
+
+  private void renewSession(Connection connection) {
+    connection.send(
+        Request.createInternal(context.identity().createSessionRequest(groupId), reply -> {}));
   }
 
   private void scheduleIdleCheck(Role role, Connection connection) {

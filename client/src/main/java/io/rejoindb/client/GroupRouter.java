@@ -49,6 +49,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
   private long nextProbeNanos;
+  private int seenClearCount;
 
   /** Lets the timer skip the idle groups, which in a large cluster are most. */
   private boolean isTickNeeded;
@@ -112,6 +113,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   void route(Call<?> call) {
     call.setRouter(this);
     isTickNeeded = true;
+    renewSessionsIfCleared();
     ServerAddress current = leader;
     if (current == null) {
       awaitingLeader.addOrFail(call);
@@ -122,6 +124,16 @@ final class GroupRouter implements LeaderSearch.Listener {
     connection.send(call);
     if (isLeaderConfirmed) {
       standbyRefresher.onCallSent(connection, call.startNanos);
+    }
+  }
+
+  /** A connection that has checked a watermark keeps the result, although that is cleared. */
+  private void renewSessionsIfCleared() {
+    int clearCount = context.identity().getClearCount();
+    if (clearCount != seenClearCount) {
+      seenClearCount = clearCount;
+      stopSearch();
+      connections.renewSessions();
     }
   }
 
