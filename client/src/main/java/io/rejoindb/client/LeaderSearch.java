@@ -161,7 +161,7 @@ final class LeaderSearch {
     scheduleProbe(connection, () -> repeatProbe(connection));
     if (error.code().equals("MOVED")) {
       followHint(GroupRouter.parseRedirect(error));
-    } else {
+    } else if (!isStopped) {
       listener.onProbeFailed(new ErrorReplyException(error));
     }
   }
