@@ -59,4 +59,5 @@ The two rows were not run alternately, and with the second, `FT.INFO` also stopp
 - **A long write left false hits.** It ran in a fork, saw that its hash was deferred, and so deleted only that row. Meanwhile the builder replaced the row by those of the old values. The profile `LOOKUPS` found it.
   A change now deletes both kinds of rows. `IndexRowsTest` has the case.
 - `verify` looked up each expected row, which is a random read for each value of each record. It now compares two checksums from sequential passes, and no longer names the slot.
+- The pause after a step had no bound, so a stall of 9 s stopped the build for 28 more. Five of 5,590 `INDEXES` seeds showed that. It is now at most 300 ms.
 - The build ignored the space reserve, and a group without space refused to drop an index.

@@ -75,6 +75,20 @@ class IndexMovesTest {
   }
 
   @Test
+  void buildContinuesPromptlyAfterAStall() {
+    writeRecords("7");
+    createIndex(1);
+    cluster.runUntil(() -> source.replica.countRows(RowFamily.INDEX) > 0);
+    source.replica.isCommitHeld = true;
+    cluster.runFor(Duration.ofSeconds(5));
+
+    source.replica.isCommitHeld = false;
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(countMatches(source)).endsWith("[" + RECORD_COUNT + "]]]");
+  }
+
+  @Test
   void indexCanBeDroppedWithoutDiskSpace() {
     writeRecords("7");
     createIndex(1);

@@ -30,6 +30,9 @@ public final class IndexBuilder {
   /** The pause after a step, in multiples of its duration. See journal/local-indexes.md. */
   private static final int PAUSE_FACTOR = 3;
 
+  /** A step that a stall has delayed says nothing about the load. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final WriterHandle writer;
   private final WriterHandle.TaskQueue queue;
   private IndexCatalog catalog = IndexCatalog.EMPTY;
@@ -96,7 +99,7 @@ public final class IndexBuilder {
           Consumer<LogIndex> scheduleNextStep =
               nextLogIndex ->
                   writer.scheduleTask(
-                      PAUSE_FACTOR * (writer.getNanos() - startNanos),
+                      Math.min(MAX_PAUSE_NANOS, PAUSE_FACTOR * (writer.getNanos() - startNanos)),
                       () ->
                           startStep(
                               definitionIndex + (nextKey == null ? 1 : 0),
