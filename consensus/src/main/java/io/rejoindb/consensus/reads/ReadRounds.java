@@ -34,7 +34,6 @@ public final class ReadRounds {
 
   private static final Comparator<Progress> QUICKEST_FIRST =
       Comparator.comparing(Progress::isWitness)
-          .thenComparing(Progress::isDeferred)
           .thenComparingLong(progress -> -progress.getConfirmedReadRound());
 
   private final Timers timers;
@@ -45,6 +44,8 @@ public final class ReadRounds {
   private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
   private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
+  private final io.rejoindb.consensus.replication.Variant variant =
+      new io.rejoindb.consensus.replication.Variant();
   private long lastStartTime = Timers.MIN_TIME;
   private LogIndex lastFlushedIndex = LogIndex.ZERO;
 
@@ -109,7 +110,7 @@ public final class ReadRounds {
    * append that is sent anyway, up to a bounded interval.
    */
   private boolean isNextRoundDue(boolean isAppendDue) {
-    if (!timers.isCpuSaturated()) {
+    if (!timers.isCpuSaturated() && variant.getDigit(2) == 0) {
       return pendingRounds.isEmpty()
           || timers.now() - lastStartTime >= majorityLatency.getLatency() - timing.hedgeDelay();
     }
