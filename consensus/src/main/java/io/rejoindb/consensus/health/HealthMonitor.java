@@ -38,6 +38,7 @@ public final class HealthMonitor {
   private final MovingMedian sync;
   private final MovingMedian scheduling;
   private final SlowMembers slowMembers;
+  private final DiskCongestion congestion;
   private final Set<Peer> degradedPeers = new HashSet<>();
 
   private Map<Peer, Latencies> latencies = Map.of();
@@ -60,6 +61,7 @@ public final class HealthMonitor {
     this.prober = prober;
     this.schedule = schedule;
     this.slowMembers = new SlowMembers(timers.getTiming());
+    this.congestion = new DiskCongestion(timers);
     this.sync = new MovingMedian(schedule);
     this.scheduling = new MovingMedian(schedule);
   }
@@ -71,6 +73,11 @@ public final class HealthMonitor {
 
   public boolean isDegraded(@Nullable Peer peer) {
     return degradedPeers.contains(peer);
+  }
+
+  /** Returns whether fewer syncs would speed up all members. A degraded one needs a hedge more. */
+  public boolean areDisksCongested() {
+    return congestion.isCongested() && degradedPeers.isEmpty();
   }
 
   public List<MemberHealth> describeMembers() {
@@ -130,6 +137,7 @@ public final class HealthMonitor {
     schedule.setOutliersIgnored(isMajoritySaturated());
     degradedPeers.retainAll(latencies.keySet());
     latencies.keySet().forEach(this::classifyMember);
+    congestion.update(latencies.values(), writes.getMinLatency());
   }
 
   private boolean isMajoritySaturated() {

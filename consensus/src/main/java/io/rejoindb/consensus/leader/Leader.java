@@ -18,6 +18,7 @@ import io.rejoindb.consensus.replication.CommitThrottle;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
+import io.rejoindb.consensus.replication.SpareVoter;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
@@ -38,10 +39,10 @@ public final class Leader {
   private final QuorumMonitor quorumMonitor;
   private final Replicator replicator;
   private final WitnessReplicator witnessReplicator;
+  private final SpareVoter spareVoter;
   private final CommitThrottle throttle;
   private final MembershipPlanner planner;
   private final ReadRounds reads;
-  private final io.rejoindb.consensus.replication.SpareVoters spareVoters;
   private final Handover handover;
   private final ClockQuorum clockQuorum;
   private final StalledQuorum stalledQuorum;
@@ -56,6 +57,7 @@ public final class Leader {
       QuorumMonitor quorumMonitor,
       Replicator replicator,
       WitnessReplicator witnessReplicator,
+      SpareVoter spareVoter,
       MembershipPlanner planner,
       Handover handover,
       ClockQuorum clockQuorum) {
@@ -69,11 +71,11 @@ public final class Leader {
     this.quorumMonitor = quorumMonitor;
     this.replicator = replicator;
     this.witnessReplicator = witnessReplicator;
+    this.spareVoter = spareVoter;
     this.throttle = new CommitThrottle(timers, followers);
     this.planner = planner;
     this.reads = new ReadRounds(timers, log, followers);
     this.handover = handover;
-    this.spareVoters = new io.rejoindb.consensus.replication.SpareVoters(timers, log, followers);
     this.clockQuorum = clockQuorum;
     this.stalledQuorum = new StalledQuorum(state, timers, log, followers);
     followers.startTerm();
@@ -155,7 +157,7 @@ public final class Leader {
     }
     replicator.tick();
     handover.tick();
-    spareVoters.tick(handover.getSelector().findStandby());
+    spareVoter.tick(handover.getSelector().findStandby());
     String handoverReason = findHandoverReason();
     if (handoverReason != null && handover.isRetryDue()) {
       handover.start(null, handoverReason);
@@ -223,9 +225,9 @@ public final class Leader {
   /** Sends what the pass has caused, and returns up to where the entries have been sent. */
   LogIndex flush() {
     clockQuorum.flush();
+    spareVoter.flush(witnessReplicator.getMajorityLatency(), handover.isActive());
     reads.flush();
     witnessReplicator.flush();
-    spareVoters.flush(Math.max(2 * timers.getTiming().hedgeDelay(), 3 * witnessReplicator.getMajorityLatency()));
     Progress standby = handover.getSelector().findStandby();
     if (standby != null) {
       replicator.requestStandbyHeartbeat(standby);

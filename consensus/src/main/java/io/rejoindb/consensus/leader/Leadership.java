@@ -157,32 +157,9 @@ public final class Leadership {
       callback.onNotApplied();
       return;
     }
-    waiting.add(new Waiting(payload, callback));
-    if (variant.getDigit(1) == 0) {
-      appendWaiting();
-    }
-  }
-
-  private record Waiting(byte[] payload, ProposalCallback callback) {}
-
-  private final java.util.ArrayDeque<Waiting> waiting = new java.util.ArrayDeque<>();
-  private final io.rejoindb.consensus.replication.Variant variant =
-      new io.rejoindb.consensus.replication.Variant();
-  private long lastAppendTime;
-
-  private void appendWaiting() {
-    java.util.ArrayList<io.rejoindb.consensus.model.LogEntry> entries = new java.util.ArrayList<>();
     LogPosition position = log.getNextPosition();
-    while (!waiting.isEmpty()) {
-      Waiting next = waiting.removeFirst();
-      entries.add(new DataEntry(position, next.payload()));
-      proposals.add(position, next.callback());
-      position = new LogPosition(position.term(), position.index().next());
-      lastAppendTime = timers.now();
-    }
-    if (!entries.isEmpty()) {
-      log.append(entries);
-    }
+    leader.appendProposal(new DataEntry(position, payload));
+    proposals.add(position, callback);
   }
 
   public void confirmRead(ServingSession callerSession, ReadCallback callback) {
@@ -274,14 +251,6 @@ public final class Leadership {
 
   /** Sends what the pass has caused, and returns up to where no follower needs cached entries. */
   public LogIndex flush() {
-    if (!waiting.isEmpty() && leader != null) {
-      long dueTime = lastAppendTime + variant.getDigit(1) * 1_000_000L;
-      if (timers.isDue(dueTime) || leader.getHandover().isActive()) {
-        appendWaiting();
-      } else {
-        timers.schedulePass(dueTime);
-      }
-    }
     updateSession();
     return leader == null ? log.getLastIndex() : leader.flush();
   }
@@ -307,9 +276,6 @@ public final class Leadership {
   private void endSession() {
     if (session != null) {
       session = null;
-      while (!waiting.isEmpty()) {
-        waiting.removeFirst().callback().onNotApplied();
-      }
       listener.onServingStopped();
       timers.requestTick();
     }

@@ -38,6 +38,7 @@ import io.rejoindb.consensus.replication.LeaderLink;
 import io.rejoindb.consensus.replication.LogCopier;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
+import io.rejoindb.consensus.replication.SpareVoter;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
@@ -352,6 +353,12 @@ public final class DataMember implements MemberBehavior {
             clock,
             leaderHealth::isDegraded),
         new WitnessReplicator(state, timers, shared.messenger(), log, followers),
+        // A hot group's batches are large already.
+        new SpareVoter(
+            timers,
+            log,
+            followers,
+            () -> health.areDisksCongested() && !shared.writeLoad().isHot()),
         new MembershipPlanner(
             state,
             timers,

@@ -34,6 +34,7 @@ public final class ReadRounds {
 
   private static final Comparator<Progress> QUICKEST_FIRST =
       Comparator.comparing(Progress::isWitness)
+          .thenComparing(Progress::isDeferred)
           .thenComparingLong(progress -> -progress.getConfirmedReadRound());
 
   private final Timers timers;
@@ -110,11 +111,11 @@ public final class ReadRounds {
    * append that is sent anyway, up to a bounded interval.
    */
   private boolean isNextRoundDue(boolean isAppendDue) {
-    if (!timers.isCpuSaturated() && variant.getDigit(2) == 0) {
+    if (!timers.isCpuSaturated() && variant.getDigit(1) == 0) {
       return pendingRounds.isEmpty()
           || timers.now() - lastStartTime >= majorityLatency.getLatency() - timing.hedgeDelay();
     }
-    long dueTime = lastStartTime + SATURATED_INTERVAL_FACTOR * timing.hedgeDelay();
+    long dueTime = lastStartTime + (timers.isCpuSaturated() ? SATURATED_INTERVAL_FACTOR : variant.getDigit(1)) * timing.hedgeDelay();
     if (isAppendDue || (pendingRounds.isEmpty() && timers.isDue(dueTime))) {
       return true;
     }

@@ -57,7 +57,7 @@ public final class Progress {
 
   private boolean needsSnapshot;
   private boolean reading;
-  boolean deferred;
+  private boolean deferred;
   private boolean messageDue = true;
   private LogIndex catchUpTarget = LogIndex.ZERO;
   private long catchUpStartTime = Timers.MIN_TIME;
@@ -204,6 +204,15 @@ public final class Progress {
 
   void setReading(boolean readPending) {
     reading = readPending;
+  }
+
+  /** Returns whether it is the {@link SpareVoter}, and its entries wait for the next batch. */
+  public boolean isDeferred() {
+    return deferred;
+  }
+
+  void setDeferred(boolean isDeferred) {
+    deferred = isDeferred;
   }
 
   boolean takeMessageDue() {

@@ -45,6 +45,7 @@ public final class WitnessReplicator {
     this.majorityLatency = new MajorityLatency(timing.hedgeDelay(), timing.heartbeatInterval());
   }
 
+  /** Returns how long a majority of the data seats usually takes to acknowledge an entry. */
   public long getMajorityLatency() {
     return majorityLatency.getLatency();
   }
@@ -84,7 +85,6 @@ public final class WitnessReplicator {
                 seat ->
                     !seat.isWitness()
                         && followers.isResponsive(seat)
-                        && (followers.isSelf(seat) || !followers.findHolder(seat).deferred)
                         && followers.getMatchValue(seat) >= promptlySentIndex.value())
             || timers.isDue(awaitedSinceTime + hedgeDelay);
     if (!overdue) {

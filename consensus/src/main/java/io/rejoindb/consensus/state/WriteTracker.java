@@ -18,6 +18,7 @@ public final class WriteTracker {
 
   private long latencySum;
   private long completedCount;
+  private long minLatency = Timers.NEVER;
 
   WriteTracker(Timers timers, BooleanSupplier isStopped) {
     this.timers = timers;
@@ -31,7 +32,9 @@ public final class WriteTracker {
     pendingWrites.addLast(write);
     return () -> {
       checkInvariant(write.equals(pendingWrites.pollFirst()), "writes complete in order", write);
-      latencySum += timers.now() - write.submitTime();
+      long latency = timers.now() - write.submitTime();
+      latencySum += latency;
+      minLatency = Math.min(minLatency, latency);
       completedCount++;
       for (Runnable waiter : write.waiters()) {
         if (!isStopped.getAsBoolean()) {
@@ -53,6 +56,11 @@ public final class WriteTracker {
   /** Returns when the oldest pending write was submitted, or {@link Timers#NEVER}. */
   public long getOldestSubmitTime() {
     return pendingWrites.isEmpty() ? Timers.NEVER : pendingWrites.getFirst().submitTime();
+  }
+
+  /** Returns the latency of this process's quickest write, or {@link Timers#NEVER}. */
+  public long getMinLatency() {
+    return minLatency;
   }
 
   /** Returns the mean latency since the previous call, or the age of a pending write if greater. */

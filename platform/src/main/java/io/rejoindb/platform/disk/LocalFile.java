@@ -138,19 +138,8 @@ final class LocalFile implements DiskFile {
     } else {
       other.sync();
     }
-    // Experiment: a flush through a file that is never written shows the cost of the inode write.
-    if (variants[(int) (System.currentTimeMillis() / 2000 % variants.length)].charAt(3) == '1') {
-      if (cleanFile == null) {
-        cleanFile = open(Path.of(System.getenv("X_CLEAN_FILE")), "clean", OpenMode.READ);
-      }
-      cleanFile.sync();
-      return;
-    }
     sync();
   }
-
-  private static @Nullable LocalFile cleanFile;
-  private final String[] variants = System.getenv().getOrDefault("X_VARIANTS", "0000").split(",");
 
   private boolean sharesFlush() throws IOException {
     Boolean known = sharesFlush;

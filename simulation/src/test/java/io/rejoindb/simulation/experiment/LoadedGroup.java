@@ -40,7 +40,11 @@ final class LoadedGroup implements Observer {
   private int paddingByteCount;
 
   LoadedGroup(int seed) {
-    HealthyGroup healthy = HealthyGroup.create(5L * seed, 1, Timing.DEFAULT, 4_270 * MICROSECOND);
+    this(seed, 4_270 * MICROSECOND);
+  }
+
+  LoadedGroup(int seed, long maxDiskLatency) {
+    HealthyGroup healthy = HealthyGroup.create(5L * seed, 1, Timing.DEFAULT, maxDiskLatency);
     script = healthy.script();
     cluster = healthy.group().cluster();
     loop = healthy.group().environment().loop();
