@@ -45,8 +45,6 @@ public final class ReadRounds {
   private final Deque<PendingRound> pendingRounds = new ArrayDeque<>();
   private List<PendingRead> waitingReads = new ArrayList<>();
   private long startedRound;
-  private final io.rejoindb.consensus.replication.Variant variant =
-      new io.rejoindb.consensus.replication.Variant();
   private long lastStartTime = Timers.MIN_TIME;
   private LogIndex lastFlushedIndex = LogIndex.ZERO;
 
@@ -111,11 +109,11 @@ public final class ReadRounds {
    * append that is sent anyway, up to a bounded interval.
    */
   private boolean isNextRoundDue(boolean isAppendDue) {
-    if (!timers.isCpuSaturated() && variant.getDigit(1) == 0) {
+    if (!timers.isCpuSaturated()) {
       return pendingRounds.isEmpty()
           || timers.now() - lastStartTime >= majorityLatency.getLatency() - timing.hedgeDelay();
     }
-    long dueTime = lastStartTime + (timers.isCpuSaturated() ? SATURATED_INTERVAL_FACTOR : variant.getDigit(1)) * timing.hedgeDelay();
+    long dueTime = lastStartTime + SATURATED_INTERVAL_FACTOR * timing.hedgeDelay();
     if (isAppendDue || (pendingRounds.isEmpty() && timers.isDue(dueTime))) {
       return true;
     }

@@ -23,7 +23,6 @@ public final class SpareVoter {
   private final ReplicatedLog log;
   private final ProgressTable followers;
   private final BooleanSupplier areDisksCongested;
-  private final Variant variant = new Variant();
   private @Nullable Progress spare;
   private long batchDueTime = Timers.MIN_TIME;
   private LogIndex awaitedIndex = LogIndex.ZERO;
@@ -45,7 +44,7 @@ public final class SpareVoter {
     if (spare != null) {
       spare.setDeferred(false);
     }
-    spare = variant.getDigit(0) + (areDisksCongested.getAsBoolean() ? 1 : 0) >= 2 ? chooseSpare(standby) : null;
+    spare = areDisksCongested.getAsBoolean() ? chooseSpare(standby) : null;
   }
 
   private @Nullable Progress chooseSpare(@Nullable Progress standby) {
