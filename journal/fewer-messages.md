@@ -13,7 +13,7 @@ A profile of the native core threads has 52% in the kernel, and no Java method a
 | --- | --- |
 | Three of six voters confirm a read if the witness is not trusted | **Unsafe**; see below |
 | Three of six commit | It loses a write in `START_WITNESS_AFTER_THREE_DAMAGED_HOLDERS`, and a witness could no longer vouch for an empty volume. Not built. |
-| One follower gets batches of 16 entries, or a heartbeat interval's, and all entries once a commit is late | No gain where the CPUs are the limit, but [probably one on a saturated disk](#batches-on-a-saturated-disk). Not in the product. |
+| One follower gets batches of 16 entries, or a heartbeat interval's, and all entries once a commit is late | No gain where the CPUs are the limit, but [probably one on a saturated disk](#batches-on-a-saturated-disk). [Built later](congested-disks.md) for that case. |
 | A read round waits up to 4 ms for an append, always | Rejected: on an idle machine the read p50 rises from 0.7 to 2.6 ms, and a single client's reads would take 4 ms each |
 | **The same, only while the leader's machine is saturated** | Chosen |
 | Ask the witness at once while no data voter is spare | Built and rejected: 1 to 4% of the p99, for up to one witness sync per write |

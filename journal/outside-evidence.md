@@ -91,6 +91,14 @@ It now steps down at once. In the simulator, from a process's start to the recov
 
 Native servers then still stalled for 1,654 and 1,637 ms. The lost zone also holds observers, and the recovery gave those 1.5 s after a majority had answered, which the simulator did not model.
 That wait looks for a rollback. But if every quorum contains a process that is still proven, every commit is in the memory of a running process. Such a recovery now needs only the majority.
+The two rolls then stalled for 240 and 202 ms, in one run each on four cores of a busy machine. That is about a restart, so the witness's new role was still not built.
+
+A zone that fails while a third member restarts still stops its group until the zone returns. Two shortcuts were rejected by argument:
+
+| Shortcut | Why it is unsafe |
+| --- | --- |
+| The returned member counts before its admission has committed | A recovery from the earlier membership does not wait for an absent member. With the other two rolled back and the witness down, it loses the write although three disks are intact. |
+| Proven voters in every quorum recover without the silent members | They may be zombies whose clones have recovered with those members. |
 
 The 3 s also applied to members that answered but had stalled volumes. A busy disk thus cost two members their votes, and the group stopped when two others were killed. Such members now get 30 s.
 The price is that a crash within 30 s of two disks that hang for good stops the group until `declare-lost`. A planned restart waits, since there is no spare voter.
