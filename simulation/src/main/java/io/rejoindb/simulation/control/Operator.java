@@ -45,6 +45,9 @@ public final class Operator {
   private final FaultBound faultBound;
   private final CommittedLog committedLog;
 
+  /** Whether the last {@code force-recover} was refused because an earlier history has more. */
+  private boolean isAskedToChooseHistory;
+
   public Operator(
       Cluster cluster, Scheduler scheduler, FaultBound faultBound, CommittedLog committedLog) {
     this.cluster = cluster;
@@ -176,6 +179,7 @@ public final class Operator {
         "force-recover",
         replica -> {
           RequestResult result = replica.forceRecover();
+          isAskedToChooseHistory = result.detail().endsWith("whose history is not to be kept");
           if (core.getStorage().isVerifying()) {
             repeatAfterVerification(core);
           }
@@ -207,6 +211,7 @@ public final class Operator {
             .filter(process -> holdsObsoleteHistory(process, best))
             .toList();
     detached.forEach(this::restartOnEmptyVolume);
+    isAskedToChooseHistory = false;
     return !detached.isEmpty();
   }
 
@@ -217,7 +222,8 @@ public final class Operator {
     }
     // Members must leave an ancestor by themselves if a majority holds its successor.
     History successor = history.isSuccessorOf(best) ? history : best;
-    if (!reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY) || isHeldByMajority(successor)) {
+    if (!(isAskedToChooseHistory || reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY))
+        || isHeldByMajority(successor)) {
       return false;
     }
     return committedLog.hasServed(successor.id())
