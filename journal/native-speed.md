@@ -20,8 +20,8 @@ The second column is from a busy Xeon VM with Linux 7.3. Two groups ran side by 
 | CRC-32 by carry-less multiplication, without JNI | zlib, JNI and pinning were 12% of the executor with `orders`. The share afterwards was taken only with 1 KiB values: 8%. | Kept |
 | A large array's pages are populated at once | The kernel's share of a hot group fell from 27.8 to 25.3%, once | Kept |
 | RocksDB no longer counts the applier's key comparisons | `__tls_get_addr` fell from 2.6% of the applier to 0.4%. An insertion took 0 to 15% less in eight pairs. | Kept |
-| An inlining rule that ignores the paths which only throw (commit "Map the native executable in huge pages") | None: see below | Removed. It replaced a class of the builder. |
-| A memtable insertion hint for each slot (commit "Stop RocksDB's counting of key comparisons") | Searching took 1.29 times the rest of the applier with `orders`, against about 1.15 in an earlier profile. The hints' own hash table took 10%. | Removed |
+| An inlining rule that ignores the paths which only throw (ef18a65d) | None: see below | Removed. It replaced a class of the builder. |
+| A memtable insertion hint for each slot (0fa4001b) | Searching took 1.29 times the rest of the applier with `orders`, against about 1.15 in an earlier profile. The hints' own hash table took 10%. | Removed |
 
 ## Totals
 

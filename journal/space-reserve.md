@@ -17,7 +17,7 @@ The error is `NOTAPPLIED`, not Valkey's `OOM`: clients retry it, it leaves no ho
 `DataGrowth` decides by the command's name, before a large value is staged. An overwrite counts as growth, since it takes space until a compaction.
 
 The reserve was at first a quarter of a small volume, which is less than its store. One compaction can rewrite all of that. It filled the disk, a concurrent flush failed, and RocksDB stopped
-writes for 5 s: 3 of 36 runs of `NearlyFullGroupTest`, four at a time on four CPUs, failed with `overload`. The reserve now grows with the tables. The retained log counts as used, so a small volume refuses when its store has about a quarter of it.
+writes for 5 s: 3 of 36 runs of `NearlyFullGroupTest`, four at a time on four CPUs, failed with `overload`. The reserve now grows with the tables, and twice with the memtables: counted once, they let a compaction fill a disk in 5 of 80 runs, all of which passed. Counted twice, they did so in none of 60. The retained log counts as used, so a small volume refuses when its store has about a quarter of it.
 RocksDB's own limit on space was rejected, because it judges a compaction by its input, and so refuses those that follow a deletion. `abortAllCompactions` would need a thread that polls the free space. Neither was built.
 
 ## Deleted space that did not return

@@ -365,7 +365,9 @@ public final class RocksStateStore implements StateStore, RowStore {
 
   /** Returns the most that flushing and compacting every table writes. The caller holds a lease. */
   public long estimateCompactionBytes() throws IOException {
-    return getSizeBytes() - readProperty("rocksdb.live-blob-file-size");
+    // The rows of a memtable are written by its flush, and again by the compaction.
+    return readProperty("rocksdb.live-sst-files-size")
+        + 2 * readProperty("rocksdb.cur-size-all-mem-tables");
   }
 
   /** Returns about how many bytes {@code range} takes, without blobs. The caller holds a lease. */
