@@ -100,6 +100,22 @@ The same move of 10 MiB, one run each, while other jobs saturated the VM:
 
 No request failed. A target that needs over 0.4 s for every batch still prevents the freeze.
 
+## Doubling with fixed CPUs for each group
+
+**Scaled down:** one group of five becomes two, each on one vCPU of a Xeon VM whose other vCPUs were saturated. The generator had two more. The servers were the native executable of 9bc034e9, with
+`REJOINDB_MEMORY=1GiB benchmarks/doubling.py 20 21 --generator-cpus 22,23 --concurrency N`. Every answer was checked; no run had a violation or a failed request.
+
+| Outstanding requests | Thousand requests/s before | After | Factor | Change, s |
+| --- | --- | --- | --- | --- |
+| 1,024 | 46, 53, 54, 53 | 82, 86, 77, 88 | 1.79, 1.62, 1.44, 1.67 | 28, 28, 26, 31 |
+| 2,048 | 60 | 107 | 1.77 | 29 |
+| 4,096 | 66, 61, 61 | 115, 105, 99 | 1.74, 1.70, 1.61 | 31, 32, 32 |
+
+**The target of 1.8 is missed**, with a median of 1.68. In the five runs that recorded it, each group used 95 to 100% of its vCPU and the generator at most 0.3, so the groups are the limit, and share the load evenly.
+A closed loop gives each of two groups half of its requests, and so smaller batches: one group alone is about an eighth slower with 1,024 than with 2,048. That does not explain the runs with 4,096, and no profile was taken.
+
+Two single runs had groups of three. The native executable of a2d63a79 gave 1.67. The JVM gave 2.06, but its first phase began after only 15 s on one vCPU, and was probably still compiling.
+
 ## Gossip without moved slots
 
 For comparison with the [fragmented site](../docs/simulation.md#gossip-in-a-whole-site):
