@@ -527,3 +527,6 @@ The restored copy equalled the live one, but counted as outdated. The check now 
 
 The simulated operator chose between two histories only if `status` named them. In seed 31067024 of 9bc034e9, far beyond the fault bound, only the refusal of `force-recover` did, and the operator repeated that command for ever.
 It now follows the refusal's advice too, by the same rule for which history to keep.
+
+The audit's `swap_and_roll_back` pauses two members to copy their volumes. On a loaded machine that took over 3 s, so one lost its vote, and the next pause left no quorum for the fault's own write.
+It now waits until they vote again. A member that rejoins keeps its generation, so the rollback is the same.
