@@ -90,3 +90,6 @@ therefore lists the three ways in which a pipeline ends.
 
 The connection also kept only the slots of its latest pipeline. A write that was held across a pause lost its redirection when a later write was redirected,
 and was executed. Each request now keeps the redirections of its own pipeline.
+
+A new leader submits requests before it has read which slots it owns. In seed 31045132 of 9bc034e9, a held read therefore counted as one for a returned slot, and its connection was closed needlessly, after all replies.
+A request for a slot that its connection has redirected now waits for that knowledge.

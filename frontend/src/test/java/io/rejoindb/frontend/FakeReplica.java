@@ -68,9 +68,17 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   }
 
   synchronized void startServing() {
+    startServing(commitPosition.index());
+  }
+
+  /** Starts a session that cannot read its state, because its first entry is never applied. */
+  synchronized void startServingWithoutState() {
+    startServing(commitPosition.index().next());
+  }
+
+  private void startServing(LogIndex startIndex) {
     hasQuorum = true;
-    ServingSession started =
-        new ServingSession(++sessionCount, HISTORY, new Term(1), commitPosition.index());
+    ServingSession started = new ServingSession(++sessionCount, HISTORY, new Term(1), startIndex);
     records.startServing(started);
     session = started;
     sessionListener.run();

@@ -183,6 +183,22 @@ class PipelineOrderTest extends FrontendTestBase {
   }
 
   @Test
+  void newLeaderTakesNoSlotForReturnedBeforeItHasReadItsOwnership() throws IOException {
+    Duration minute = Duration.ofMinutes(1);
+    startServer(
+        new FrontendOptions(
+            Duration.ofMillis(50), new ConnectionOptions(minute, minute, 10, 1 << 20), 1),
+        false);
+    assertThat(client.call("SET a 1")).startsWith("-MOVED");
+    acquireAllSlots();
+
+    server.replica.startServingWithoutState();
+
+    assertThat(client.call("GET a")).startsWith("-NOTAPPLIED the slot is moving");
+    assertThat(client.call("PING")).isEqualTo("PONG");
+  }
+
+  @Test
   void refusesAKeylessReadBehindAWriteToAReturnedSlot() throws IOException {
     startLeader();
     assertThat(client.callAll("SET a 1", "DBSIZE")).endsWith("0");

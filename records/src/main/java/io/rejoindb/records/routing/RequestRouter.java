@@ -272,8 +272,21 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private boolean isExecutable(E exchange) {
-    return SlotRoute.findRoute(service.getActiveSession(), exchange.getRequest())
-        instanceof SlotRoute.Execute;
+    return findRoute(exchange.getRequest()) instanceof SlotRoute.Execute;
+  }
+
+  /**
+   * A new leader submits requests before it has read which slots it owns. That would take a slot
+   * that the connection has redirected for one that has returned, and close the connection.
+   */
+  private SlotRoute findRoute(Request request) {
+    ActiveSession session = service.getActiveSession();
+    boolean awaitsOwnership =
+        session != null
+            && session.executor.findOwnership() == null
+            && !sequence.redirectsAllReads()
+            && sequence.findUnreadRedirection(request.getKeySlot()) != null;
+    return awaitsOwnership ? SlotRoute.AWAIT_MOVE : SlotRoute.findRoute(session, request);
   }
 
   private void submitHeldRequests() {
@@ -284,7 +297,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       if (request.refuseIfBehindRefusal()) {
         continue;
       }
-      switch (SlotRoute.findRoute(service.getActiveSession(), request)) {
+      switch (findRoute(request)) {
         case SlotRoute.Execute _ -> {
           if (!request.needsReplyMemory() || connection.reserveReplyMemory(next)) {
             submit(next);
