@@ -58,6 +58,8 @@ After a restore, every group forgets the build in its first entry. Reads could r
 - **Alternative tags looked like several lookups.** They are not: a record that changes from `a` to `b` matches `{a|b}` throughout, and can be missed by both reads. Such a query asks all groups.
 - **The permit table first evicted its oldest entry when full.** Waiting requests then evicted each other without end. It now admits all rows of a request or none.
 - **Links between groups closed after 5 s, and each was polled every 50 ms.** With 400 groups and 150 writes a second in each, that would be 8,000 timers a second and a handshake for one write in seven (computed). Idle links now stay for a minute, unpolled.
+- **The short wait applied only to gateways**, since the Java client does not declare `multiplexed`. With one group down, it completed 50 unindexed writes in 15 s; with the short wait, 21,222.
+- Waiting requests get no turns for room in the permit table. Beside bulk loads of 128,000 to 192,000 tags, a single write took 3 to 8 s, and 9 of 16 transactions of 10,000 tags timed out after 10 s.
 - The first workload of the simulator made 16 queries a seed, because the faults were often over before the index was complete. It now makes about 150.
 - Seeds 1097 and 1221 of `LOOKUPS` found false hits in the *local* index: a fork did not see that the builder had replaced a deferred row.
 - The mutant "a late put lowers the stamp" survived far more seeds than the others, so `PartitionedIndexTest` has it as a scripted case.

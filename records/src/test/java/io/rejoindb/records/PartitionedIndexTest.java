@@ -117,7 +117,8 @@ class PartitionedIndexTest {
     createIndex();
     cluster.isHeld = carries(RowOperation.Kind.PUT);
     SteppedConnection router = connect();
-    router.sequence.setMultiplexed();
+    router.sequence.setIndependentWrites(true);
+    router.sequence.setShared();
     router.send("HSET {r}o tag a", "SET {r}unrelated x");
     cluster.runFor(Duration.ofMillis(60));
     assertThat(router.getReplies())

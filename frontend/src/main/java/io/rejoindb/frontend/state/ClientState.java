@@ -115,6 +115,7 @@ public final class ClientState
     }
     if (capabilities.contains("watermark-push")) {
       watermarkPusher = new WatermarkPusher(context);
+      sequence.setShared();
     }
     acceptsFeedProgress |= capabilities.contains("feed-progress");
   }
@@ -123,7 +124,7 @@ public final class ClientState
    * Returns whether the connection belongs to a gateway or the Java client, whose calls share it.
    */
   public boolean isRouter() {
-    return sequence.isMultiplexed() || watermarkPusher != null;
+    return sequence.isShared();
   }
 
   /** Returns the watermark that must precede the next reply to a request, or null. */

@@ -35,9 +35,9 @@ public final class PipelinePosition {
     return sequence != null;
   }
 
-  /** See {@link RequestSequence#isMultiplexed}. */
-  public boolean isMultiplexed() {
-    return sequence != null && sequence.isMultiplexed();
+  /** See {@link RequestSequence#isShared}. */
+  public boolean isShared() {
+    return sequence != null && sequence.isShared();
   }
 
   /** Returns the error for a write that is behind a refusal, or null. */

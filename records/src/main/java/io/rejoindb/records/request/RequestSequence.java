@@ -18,7 +18,8 @@ public final class RequestSequence {
   private final MemoryAccount replyAccount;
   private final long maxReplyBytes;
   private long lastNumber;
-  private volatile boolean isMultiplexed;
+  private boolean isMultiplexed;
+  private volatile boolean isShared;
   private volatile boolean hasIndependentWrites;
   private volatile Reply laterWriteError = EARLIER_WRITE_ERROR;
   private volatile long firstRefusedNumber = NONE;
@@ -56,6 +57,16 @@ public final class RequestSequence {
   public void setMultiplexed() {
     isMultiplexed = true;
     hasIndependentWrites = true;
+    isShared = true;
+  }
+
+  /** Returns whether the calls of a gateway or Java client, which retries them, share it. */
+  public boolean isShared() {
+    return isShared;
+  }
+
+  public void setShared() {
+    isShared = true;
   }
 
   public boolean hasIndependentWrites() {

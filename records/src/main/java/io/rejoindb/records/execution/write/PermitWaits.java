@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PermitWaits {
   /** A router retries the request, and meanwhile its other clients do not wait behind it. */
-  private static final long MULTIPLEXED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SHARED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int MAX_LOOKAHEAD_COUNT = 512;
   private static final long MAX_LOOKAHEAD_WORK_BYTES = 2 << 20;
@@ -93,8 +93,8 @@ final class PermitWaits {
     wait.rows = List.copyOf(changes.getRequiredRows());
     keyspace.rollBackRequest();
     long remainingNanos =
-        queue.getFirstRequest().getPosition().isMultiplexed()
-            ? MULTIPLEXED_TIMEOUT_NANOS
+        queue.getFirstRequest().getPosition().isShared()
+            ? SHARED_TIMEOUT_NANOS
                 - Math.max(nowNanos - wait.startNanos, nowNanos - pending.getRequestNanos())
             : directTimeoutNanos - (nowNanos - wait.startNanos);
     if (remainingNanos <= 0) {
