@@ -252,6 +252,18 @@ class HandshakeTest extends FrontendTestBase {
     assertThat(client.receiveReply()).isEqualTo(Reply.bulk("2"));
   }
 
+  @Test
+  void pushesAnUnchangedPositionAgainInANewSession() throws IOException {
+    startLeader();
+    client.callAll("SET b 1", "CLIENT CAPA watermark-push");
+    String push = client.call("GET b");
+    assertThat(client.receive()).isEqualTo("1");
+
+    assertThat(client.call("RJ.SESSION " + server.config.getClusterId())).isEqualTo("OK");
+
+    assertThat(client.call("GET b")).startsWith("[watermark").isEqualTo(push);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "READ_ONLY, RJ.BATCH_RO b DO 2 GET b, true",

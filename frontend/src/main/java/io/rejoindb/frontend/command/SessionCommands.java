@@ -60,6 +60,7 @@ final class SessionCommands {
           .getSessionCheck()
           .resetCheck(
               mismatch == null && wordCount == 6 ? parseWatermark(arguments) : null, mismatch);
+      client.restartWatermarkPushes();
       return mismatch != null ? mismatch : Reply.OK;
     } catch (IllegalArgumentException e) {
       return Reply.error("ERR expected RJ.SESSION cluster-id [group [history-id epoch index]]");

@@ -127,6 +127,13 @@ public final class ClientState
     return sequence.isShared();
   }
 
+  /** Makes the next push complete. A client that renews its session may have cleared its own. */
+  public void restartWatermarkPushes() {
+    if (watermarkPusher != null) {
+      watermarkPusher = new WatermarkPusher(context);
+    }
+  }
+
   /** Returns the watermark that must precede the next reply to a request, or null. */
   public @Nullable Reply pollWatermarkMessage() {
     return watermarkPusher != null && sessionCheck.hasPassed()
