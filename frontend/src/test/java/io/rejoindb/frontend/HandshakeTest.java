@@ -255,7 +255,8 @@ class HandshakeTest extends FrontendTestBase {
   @Test
   void pushesAnUnchangedPositionAgainInANewSession() throws IOException {
     startLeader();
-    client.callAll("SET b 1", "CLIENT CAPA watermark-push");
+    client.call("SET b 1");
+    client.call("CLIENT CAPA watermark-push");
     String push = client.call("GET b");
     assertThat(client.receive()).isEqualTo("1");
 
