@@ -494,7 +494,7 @@ A further model read the same range, agreed, and failed to refute the limits on 
 that `swap_and_roll_back` no longer checks the refusal while the observers are down, and that `SimulatedNetwork` now reports partial messages, which delay election timeouts as in the server.
 The holes after stalls of ioredis and redis-py are a trade-off rather than a limit, so they stay among the known issues.
 
-## Changes that await a second reader
+## Later changes of the clients' tests
 
 | Test | What changed |
 | --- | --- |
@@ -530,3 +530,40 @@ It now follows the refusal's advice too, by the same rule for which history to k
 
 The audit's `swap_and_roll_back` pauses two members to copy their volumes. On a loaded machine that took over 3 s, so one lost its vote, and the next pause left no quorum for the fault's own write.
 It now waits until they vote again. A member that rejoins keeps its generation, so the rollback is the same.
+
+## Second reading of a2d63a79 to c6565f21
+
+A language model that wrote none of the changes read every edit and deletion of an existing test, checker, operator, mutant, audit script and benchmark check in that range, which includes the two sections above.
+It ran nothing, so each verdict is an inference from the source. † marks a change that those sections omit. These are weaker:
+
+| File | What it could hide | What would restore it |
+| --- | --- | --- |
+| † `GroupStateTest` | The assertion that a refused open leaves no compactor thread was **deleted, not replaced**, when the compactor moved to a pool. A poll that reads the closed database would pass. The factory still starts the polls last. | Require that a refused open has scheduled no poll. |
+| † `KubernetesManifestsTest` | `noServiceSelectsPodsOfAnotherCluster` was **narrowed, not fixed**: only the new seed service is checked. The service `rejoindb` still selects other clusters' pods, so a client that keeps it as its seed can reach them. | An expected failure for that service, until no pod of 0.2.0 needs it. The changelog now names the new seed. |
+| † `benchmarks/site/machine.py` | A rolled-back volume is now synced, which removes a fault that the site test had exposed: a power loss after an unsynced copy. The server was fixed too, but `LocalDiskTest` checks only which files it syncs. | Copy without the syncs again. |
+| `Operator` | It also chooses a history if only the refusal of `force-recover` asks for that, so no seed notices that `status` gives no such advice. It applies only beyond the fault bound. | Make `status` report `OTHER_HISTORY` in seed 31067024, or keep that as an expected failure. |
+| `PipelineOrderTest.ioredisKeepsItsConnectionAfterARefusal` | It required that the next write succeeds, and now expects its failure. The manual states that price of closing the hole. | Only the former promise |
+| † `benchmarks/dense-site.sh` | The checked load around the cold restart lasts 35 s instead of 120 s at 400 groups, so it misses a violation in a later recovery. A checked rolling restart is new. | End that load once the site is healthy. |
+
+The others:
+
+| File | Verdict |
+| --- | --- |
+| `RestoresAreExact`, `GroupRecord` | As strict for the promise, and stricter for clock errors. An entry is built after its writes were sent. A write is omitted only if its own group's restored history began later and lacks its position. |
+| `MachineFaults`, `Machines`, `SiteOperator` | Stricter. Four causes are excused instead of any, and convergence must follow each. The two remedies for an intact volume do not require that the recovery waits for that member, and one restarts it, so they could end an unrelated wait. |
+| `ClientConnection`, `HistoryChecker`, `CommittedPath` | Stricter. Seed 31045132 then showed a needless close, which was fixed in the server. |
+| `Mutation`, `MutationTest`, `ControllerMutationTest`, `ControllerScenario`, `GroupArchiverTest` | Stricter. No mutant lost a patch. |
+| † `BackupMutationTest`, `BallotMutationTest`, `BlockingMutationTest`, `ChannelMutationTest`, `ClockMutationTest`, `CollectionMutationTest`, `ForwardingMutationTest`, `GatewayMutationTest`, `RequestMutationTest`, `ScriptMutationTest` | As strict: `SeedSearch` has the same seeds and conditions. |
+| `audit/faults.py`, `audit/bulk_faults.py`, `audit/cluster.py` | Stricter. The new wait of `swap_and_roll_back` precedes the fault. `restart_during_recovery` repeats only to land a kill, and every attempt's history is checked. |
+| `slice_report.py`, `SliceScriptTest`, `SiteScriptsTest`, `FollowerLagTest` | Stricter. The promotion at the higher rate passes with its former 30 s, and that at the lower one is still open. |
+| `PipelineOrderTest`: the rest | Stricter. Both expected failures are fixed, with eight stalls. For ioredis that covers refusals and leader changes; the slot's arrival is a new expected failure. |
+| `GatewayProcessTest` | Fixed, by another command than the test had assumed, and stricter: it also checks the role. |
+| `StockClientsTest` | Stricter: the legacy `KEYS` no longer passes by a timeout, so the longer timeout excuses nothing. |
+| † `UnreadableSurvivorTest`, `ConfigCreatorTest`, `WitnessWaitTest`, `SlotSizesTest` | Fixed, with the same steps and the same or a stricter assertion. The last only for strings: a large hash is a new expected failure. |
+| † `KubernetesManifestsTest`: the rest, `check-kubernetes.sh` | Two expected failures pass unchanged. The two for `backup` and `archive` are replaced by applying those manifests to an API server, which is stricter. |
+| † `QueueAndLockTest`, `queue-and-lock.js`, `ControllerTest`, `ExamplesTest`, `JavaClientTest`, `GatewayCommandsTest`, `RecordCommandsTest`, `ReadErrorRepairTest` | Stricter: they gained assertions or load, and lost none. |
+| † `ValkeyDifferentialTest` | As strict: only the new `FT.*` commands are exempt. |
+| † `CollectionDurabilityTest`, `ProcessFaultsTest`, `TombstoneTest`, `WriteStallTest`, `SpaceGuardTest`, `OwnershipGossipTest`, `FakeReplica`, `LoadedGroup`, `BlockingLoad`, `GatewayRun`, `GroupLinks`, `CoreHost`, `SimulatedSite`, `LocalCluster`, `PortRange` | As strict: code moved, or a parameter keeps its former value. |
+| † `events.py`, `slice.py`, `slice_run.py`, `systems.py`, `usage.py`, `PeerLoadCommand`, `EtcdClient` | As strict: they gained variants. `--leader-only` favors etcd. |
+
+The other edited files only gained cases or helpers. New tests were read only for their dependence on timing.

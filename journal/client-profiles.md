@@ -137,3 +137,6 @@ behind any `ASKING`. If that replica redirects the first and then gets the slot,
 
 So one policy has no hole: to redirect only the first write of a slot, and fail all others until `ASKING`. It fails most calls in flight in every slot move, where release 0.2.0 and the manual promise none, and was not built.
 The gateway hides the move instead. `PipelineOrderTest.pipelineOfIoredisGetsNoHoleIfItsSlotArrivesDuringAPause` is the expected failure.
+
+A language model that wrote none of this found no way to tell the two runs apart once w1 has been redirected, but it found a second policy without a hole, on paper: A never redirects such a connection, and relays all its commands in order, as a gateway does.
+That fails no call in an ordinary move. It costs a second hop and A's CPU time until the library reloads its slot map for another reason, which may be never, so the remaining case is a trade-off and not a limit.
