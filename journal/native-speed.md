@@ -13,7 +13,7 @@ The second column is from a busy Xeon VM with Linux 7.3. Two groups ran side by 
 
 | Change | Its own gain | Verdict |
 | --- | --- | --- |
-| Code and constants in huge pages (`HugeCodePages`) | The core threads and log writers of an average group, against the other group's: 0.99, 0.98 before the call, and 0.88, 0.87, 0.92 after it | Kept. The pages are in the page cache, and so stay shared. An anonymous copy would work on more kernels, but cost each process 42 MB. |
+| Code and constants in huge pages (`HugeCodePages`) | The core threads and log writers of an average group, against the other group's: 0.99, 0.98 before the call, and 0.88, 0.87, 0.92 after it | Kept. It needs a kernel that collapses file pages. They are in the page cache, and so stay shared. An anonymous copy would work on more kernels, but cost each process 42 MB. |
 | Heap chunks of 2 MiB, in huge pages | The same ratio: 1.00, 0.94, 0.97, 0.94. A replica has 4 MiB more. | Kept |
 | Relative code pointers | 0.35 MB of relocations instead of 2.5, and 17 MiB of anonymous memory instead of 21 | Kept |
 | `memmove` for copies of primitive arrays | The replaced loops were 5.6% of a hot group's samples. What the C library takes instead was not separated. | Kept |
@@ -26,7 +26,7 @@ The second column is from a busy Xeon VM with Linux 7.3. Two groups ran side by 
 ## Totals
 
 An idle 32-vCPU AMD EPYC VM with Linux 6.18, on tmpfs, in three alternating rounds of 4 or 5 s after a warm-up. No request failed, and no history had a violation.
-These builds lack the last two changes that were kept. Whether that kernel granted huge pages for the code was not recorded.
+These builds lack the last two changes that were kept. **That kernel refuses huge pages for the code**, which `FilePmdMapped` showed only in the next series.
 
 | Build | Cores per group, of 16 average ones | Thousand writes/s, `--concurrency 4096` | Thousand operations/s with 80% reads, `--concurrency 512` |
 | --- | --- | --- | --- |
@@ -38,6 +38,15 @@ These builds lack the last two changes that were kept. Whether that kernel grant
 | 4e782122 | | 72, 74, 84 | 258, 237, 261 |
 
 The gain is about 5% at the average load and 7% for the mix. For writes alone it is within the noise. The native writes were already at four fifths of the JVM's, not at [under half](native-executable.md#the-top-rate).
+
+A second series on such a VM compared a2d63a79 with 3f1b2bbe, which also has every other change of that period. The vCPUs waited 72 and 94 s for the host in the first round, and at most 9 s later.
+
+| | a2d63a79 | 3f1b2bbe |
+| --- | --- | --- |
+| Cores per group, of 16 average ones | 0.68, 0.63, 0.63 | 0.69, 0.59, 0.59 |
+| Thousand writes/s | 45, 46, 58 | 60, 63, 63 |
+| Thousand operations/s with 80% reads | 141, 187, 207 | 164, 230, 226 |
+| An idle follower's exec to proven, on the disk, ms | 103 to 125 | 101 to 138 |
 
 ## What is left
 
