@@ -9,3 +9,68 @@ One machine has one disk and no network, and its thread ids end at about 350 gro
 3. Do 2,000 replicas on 800 vCPUs carry 60,000 writes/s and 250,000 reads/s through a faulty roll, power losses and the loss of a zone?
    15 machines of that density answer first whether the size can work.
 4. Does a replica that is 20 GB behind catch up over a network without doubling its group's write p99?
+
+[docs/scale.md](../docs/scale.md) has the answers. This file has the other runs, and the mistakes.
+
+## One machine
+
+`dense-site.sh` lost its JVM options. At a2d63a79 a replica had 16 threads, and 17 after its first request for metrics, so 400 groups needed 34,000 of the
+kernel's 32,768 ids. The limit was left as it was. One run of 300 groups, on an Intel Xeon VM with 32 vCPUs and one disk, beside other work:
+
+| Step | Measured |
+| --- | --- |
+| Start and `init` | 20 s |
+| A replica at 2 writes/s and 8 reads/s per group | 6 millicores, 19 MiB, 15 sockets |
+| Cold restart | The median group wrote again after 11 s and the last after 14 s. 200 groups of JVMs had taken 39 and 48 s. |
+| Its terms | One in 158 groups, two in 131, and up to five in 11. The one disk stalled all volumes for over 2 s, and 159 leaders handed over for that. |
+| Roll | 1,506 restarts in 104 s; no failed request; write p99 165 ms |
+
+## The first slice
+
+Commit a2d63a79, on VMs whose hosts were contended. The median server lost 9 to 13% of its CPU time to steal, and the worst 41 to 62%.
+The probe's p99 on the median server was 62 to 81 ms beside RejoinDB, against 15 ms in [earlier runs](slice.md). Times are in ms.
+
+| Run | Write p50, p99 | Worst group's p99 | Stall | Failed | Cores and MiB per replica |
+| --- | --- | --- | --- | --- | --- |
+| RejoinDB | 8.1; 38 | 56 | 65 | 0 | 0.14, 26 |
+| etcd (invalid: two restarts overlapped) | 23; infinite | Infinite | 103,072 | 145,179 | 0.32, 168 |
+| RejoinDB | 8.8; 45 | 130 | 219 | 0 | 0.14, 26 |
+| etcd | 14; 391 | 1,425 | 1,507 | 0 | 0.30, 137 |
+| RejoinDB | 9.9; 60 | 102 | 140 | 0 | 0.14, 25 |
+| etcd | 33; infinite | Infinite | 30,495 | 56,981 | 0.39, 179 |
+| RejoinDB, steady | 12; 67 | 88 | 100 | 0 | 0.15, 25 |
+
+One client's write p50 was 7.2, 8.8 and 10 ms, and etcd's 9.2, 7.5 and 7.5.
+
+These runs show that RejoinDB tolerates slow machines better, but they compare no handovers: etcd was overloaded. The slice was therefore repeated.
+For that, 58 VMs ran a synthetic load for 20 s, and 43 that lost at most 1% to steal were kept. Both systems ran on those.
+
+## The rehearsal at the site's density
+
+30 groups on 15 of the contended VMs with 4 vCPUs, 10 replicas each, at the full load per group. Four generators had 14 clients each, or a gateway.
+
+- **The servers used 0.65 cores per group:** 0.29 in the leader and 0.09 in each follower, two thirds of it on the core's thread. The VMs' tunnels and disk emulation
+  used as much again, and the machines were 70 to 80% busy, steal included. A tunnel has one thread, which used half a core, so larger VMs would not have helped.
+- **The steady write p99 was 55 and 61 ms,** with a bare floor of 9 to 47 ms on three machines.
+- **A faulty roll** of 124 s had no failed request, a write p99 of 138 ms, and 452 ms in the worst group. 81% of the writes over 100 ms had no restart, election or
+  stall of their group within a second, and half of them went to leaders on three machines. The guess was lost packets. But 25 s of a later run had no TCP timeout on any server,
+  while five of the 15 lost a quarter or more of their CPU time to steal.
+- **A zone was cut off for 15 s in a roll of 40 s.** 27 groups stalled for under 0.9 s, and three until the zone returned. Each of those had two members in the zone,
+  and a third that had been stopped in the 0.6 s before. That is the [stated limit](../docs/runbook.md#zone-outage).
+- **A power loss with one machine gone** needed no command. The last group wrote again 6.4 s after the start.
+
+### Unsynced copies
+
+After the first power loss, one group stayed down, and its keys were `unreadable_key` violations. Six volumes had truncated table files. All six were
+clones or rollbacks that the script had copied without a sync, up to three minutes earlier, and two were in that group. It refused to recover, as it should.
+After `declare-lost`, all groups' bulk data was read back without a violation. That group's `orders` keys were not read again.
+
+The script now syncs its copies. But an operator's `cp` would have done the same, and a replica had voted on files that were not durable. A start now syncs
+the files that have changed recently.
+
+### Mistakes of the instrument
+
+- The first sender for gateways reported each result on the request's own virtual thread. The history and the measurements keep a buffer for each thread, so the
+  generator ran out of memory in 20 s at the real rate. The rehearsal on loopback, at a twelfth of that rate, had passed.
+- The first catch-up of 20 GB ran without its load, because of a repeated option.
+- The second had a generator that lost half of its CPU time to steal, which hid the catch-up's effect. The third ran its generator on a follower's machine.
