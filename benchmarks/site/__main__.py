@@ -45,7 +45,7 @@ def parse_options():
     add("--seed", type=int, default=0, help="selects the lost machines and the damaged and killed processes")
     add("--damaged-share", type=float, default=0, help="of volumes that come back empty or rolled back")
     add("--lost-share", type=float, default=0, help="start, hook: of machines that stay down")
-    add("--machines", type=Path, help="hook: the file of HOST ZONE lines")
+    add("--machines", type=Path, help="hook: the file of HOST ZONE lines, with this machine")
     add("--ordered", action="store_true", help="start: wait for the previous member's start-up probe")
     add("--new-addresses", type=Path, help="start: listen at the addresses in this file")
     add("--address-delay", type=float, default=10, help="start: seconds until they are published")
