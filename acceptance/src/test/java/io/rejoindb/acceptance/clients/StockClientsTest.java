@@ -407,9 +407,6 @@ class StockClientsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Lettuce queues the command for its closed connection while that node is listed",
-      withExceptions = AssertionError.class)
   void lettuceWithTheDefaultTimeoutLeavesALeaderThatDoesNotReturn() throws Exception {
     LocalCluster cluster = startCluster();
     CounterClient client = clusters.closeLater(CounterClient.connectLettuce(getAddresses(cluster)));
@@ -422,7 +419,7 @@ class StockClientsTest {
         .doesNotThrowAnyException();
   }
 
-  /** A command that Lettuce has queued for its closed connection waits for its timeout. */
+  /** A short timeout ends a queued command before the library reroutes it. */
   @Test
   void lettuceLeavesALeaderThatDoesNotReturn() throws Exception {
     LocalCluster cluster = startCluster();

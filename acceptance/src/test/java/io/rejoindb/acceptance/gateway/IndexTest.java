@@ -55,12 +55,12 @@ class IndexTest {
   @Test
   void commandsWorkThroughGatewaysAndLibraries() throws Exception {
     LocalCluster cluster = startCluster();
-    ServerProcess gateway = cluster.startGateway();
+    ServerProcess gateway = cluster.startGateway("--timeout=1m");
     TextConnection client = connect(gateway);
 
     checkCommands(client);
     checkErrors(client, connect(cluster.getProcess(cluster.waitForLeader(new GroupId(0)))));
-    checkNamespace(connect(cluster.startGateway("--namespace", "shop")), client);
+    checkNamespace(connect(cluster.startGateway("--timeout=1m", "--namespace", "shop")), client);
     checkInterruptedCreation(clusters.connect(cluster), client);
     for (RedisProtocol protocol : RedisProtocol.values()) {
       checkJedis(gateway.getAddress(), protocol);
@@ -98,7 +98,7 @@ class IndexTest {
     Cli.assertSucceeds("backup", "--config", configFile, "--directory", backups);
     Path export = clusters.createDirectory();
     Cli.assertSucceeds("export", "--config", configFile, "--directory", export);
-    assertThat(connect(cluster.startGateway()).call("FLUSHALL")).isEqualTo("OK");
+    assertThat(connect(cluster.startGateway("--timeout=1m")).call("FLUSHALL")).isEqualTo("OK");
     assertThat(client.getIndexes().search(LATE_ORDERS).totalCount()).isZero();
     Cli.assertSucceeds(
         "import",
@@ -179,10 +179,11 @@ class IndexTest {
     router.execute(Command.write(words.toArray(byte[][]::new)));
 
     Poller poller = new Poller(LocalCluster.TIMEOUT, _ -> {});
-    String reply;
-    while ((reply = client.call("FT.SEARCH j @state:{new} NOCONTENT"))
-        .startsWith("INDEXBUILDING")) {
+    String query = "FT.SEARCH j @state:{new} NOCONTENT";
+    String reply = client.call(query);
+    while (reply.startsWith("INDEXBUILDING")) {
       poller.waitFor("the index to reach the other group");
+      reply = client.call(query);
     }
     assertThat(reply).isEqualTo("[2, {a}1, {b}2]");
     assertThat(client.call("FT.DROPINDEX j")).isEqualTo("OK");

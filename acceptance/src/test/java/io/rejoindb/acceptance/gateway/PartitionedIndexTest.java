@@ -21,7 +21,6 @@ import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,10 +35,12 @@ class PartitionedIndexTest {
   @Test
   void lookupsSurviveMovesRestartsRestoresAndImportsAndNeedNoOtherGroup() throws Exception {
     LocalCluster cluster =
-        clusters.start(clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Map.of()));
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Clusters.STABLE_LEADER));
     Path configFile = cluster.getConfig().getFile();
     RejoinClient client = clusters.connect(cluster);
-    TextConnection gateway = clusters.closeLater(new TextConnection(cluster.startGateway()));
+    TextConnection gateway =
+        clusters.closeLater(new TextConnection(cluster.startGateway("--timeout=1m")));
     gateway.sendPipeline(listWrites(0, ORDER_COUNT / 2));
     assertThat(
             gateway.call(
