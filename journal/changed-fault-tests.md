@@ -531,7 +531,7 @@ It now follows the refusal's advice too, by the same rule for which history to k
 The audit's `swap_and_roll_back` pauses two members to copy their volumes. On a loaded machine that took over 3 s, so one lost its vote, and the next pause left no quorum for the fault's own write.
 It now waits until they vote again. A member that rejoins keeps its generation, so the rollback is the same.
 
-## Second reading of a2d63a79 to c6565f21
+## Second reading of a2d63a79 to edd281d4
 
 A language model that wrote none of the changes read every edit and deletion of an existing test, checker, operator, mutant, audit script and benchmark check in that range, which includes the two sections above.
 It ran nothing, so each verdict is an inference from the source. † marks a change that those sections omit. These are weaker:
@@ -558,12 +558,13 @@ The others:
 | `slice_report.py`, `SliceScriptTest`, `SiteScriptsTest`, `FollowerLagTest` | Stricter. The promotion at the higher rate passes with its former 30 s, and that at the lower one is still open. |
 | `PipelineOrderTest`: the rest | Stricter. Both expected failures are fixed, with eight stalls. For ioredis that covers refusals and leader changes; the slot's arrival is a new expected failure. |
 | `GatewayProcessTest` | Fixed, by another command than the test had assumed, and stricter: it also checks the role. |
-| `StockClientsTest` | Stricter: the legacy `KEYS` no longer passes by a timeout, so the longer timeout excuses nothing. |
+| `StockClientsTest` | Stricter: the legacy `KEYS` no longer passes by a timeout, so the longer timeout excuses nothing. The expected failure of Lettuce's default timeout passes with an unchanged body. |
 | † `UnreadableSurvivorTest`, `ConfigCreatorTest`, `WitnessWaitTest`, `SlotSizesTest` | Fixed, with the same steps and the same or a stricter assertion. The last only for strings: a large hash is a new expected failure. |
 | † `KubernetesManifestsTest`: the rest, `check-kubernetes.sh` | Two expected failures pass unchanged. The two for `backup` and `archive` are replaced by applying those manifests to an API server, which is stricter. |
 | † `QueueAndLockTest`, `queue-and-lock.js`, `ControllerTest`, `ExamplesTest`, `JavaClientTest`, `GatewayCommandsTest`, `RecordCommandsTest`, `ReadErrorRepairTest` | Stricter: they gained assertions or load, and lost none. |
 | † `ValkeyDifferentialTest` | As strict: only the new `FT.*` commands are exempt. |
 | † `CollectionDurabilityTest`, `ProcessFaultsTest`, `TombstoneTest`, `WriteStallTest`, `SpaceGuardTest`, `OwnershipGossipTest`, `FakeReplica`, `LoadedGroup`, `BlockingLoad`, `GatewayRun`, `GroupLinks`, `CoreHost`, `SimulatedSite`, `LocalCluster`, `PortRange` | As strict: code moved, or a parameter keeps its former value. |
 | † `events.py`, `slice.py`, `slice_run.py`, `systems.py`, `usage.py`, `PeerLoadCommand`, `EtcdClient` | As strict: they gained variants. `--leader-only` favors etcd. |
+| † `IndexTest`, `PartitionedIndexTest` | Both are new in this range, and their gateways' timeout then rose from 10 s to 1 minute; the second also got an election timeout of 1 s. They assert no latency, but no longer notice a command that takes over 10 s. This reader proposed that change before any failure, so its verdict is not independent. |
 
 The other edited files only gained cases or helpers. New tests were read only for their dependence on timing.
