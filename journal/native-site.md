@@ -25,6 +25,8 @@ kernel's 32,768 ids. The limit was left as it was. One run of 300 groups, on an 
 | Its terms | One in 158 groups, two in 131, and up to five in 11. The one disk stalled all volumes for over 2 s, and 159 leaders handed over for that. |
 | Roll | 1,506 restarts in 104 s; no failed request; write p99 165 ms |
 
+A replica has fewer threads since e721d315, 13 to 14 on average in the second slice. 400 groups on one machine were not tried again, and the script's check of the thread ids still has the earlier figure.
+
 ## The first slice
 
 Commit a2d63a79, on VMs whose hosts were contended. The median server lost 9 to 13% of its CPU time to steal, and the worst 41 to 62%.
@@ -54,7 +56,7 @@ For that, 58 VMs ran a synthetic load for 20 s, and 43 that lost at most 1% to s
 - **The steady write p99 was 55 and 61 ms,** with a bare floor of 9 to 47 ms on three machines.
 - **A faulty roll** of 124 s had no failed request, a write p99 of 138 ms, and 452 ms in the worst group. 81% of the writes over 100 ms had no restart, election or
   stall of their group within a second, and half of them went to leaders on three machines. The guess was lost packets. But 25 s of a later run had no TCP timeout on any server,
-  while five of the 15 lost a quarter or more of their CPU time to steal.
+  while five of the 15 lost about a quarter or more of their CPU time to steal.
 - **A zone was cut off for 15 s in a roll of 40 s.** 27 groups stalled for under 0.9 s, and three until the zone returned. Each of those had two members in the zone,
   and a third that had been stopped in the 0.6 s before. That is the [stated limit](../docs/runbook.md#zone-outage).
 - **A power loss with one machine gone** needed no command. The last group wrote again 6.4 s after the start.
@@ -71,6 +73,38 @@ the files that have changed recently.
 ### Mistakes of the instrument
 
 - The first sender for gateways reported each result on the request's own virtual thread. The history and the measurements keep a buffer for each thread, so the
-  generator ran out of memory in 20 s at the real rate. The rehearsal on loopback, at a twelfth of that rate, had passed.
+  generator ran out of memory in 20 s at the real rate. The rehearsal on loopback, at a sixteenth of that rate, had passed.
 - The first catch-up of 20 GB ran without its load, because of a repeated option.
 - The second had a generator that lost half of its CPU time to steal, which hid the catch-up's effect. The third ran its generator on a follower's machine.
+
+## The full site
+
+198 servers with 4 vCPUs, rather than 400 with 2, kept the cluster within 256 machines, beyond which idle tunnels close. All 2,008 processes were initialized 11 s after the start.
+
+| Run, in order | Write p50, p99, ms | Median and worst group's p99 | Longest stall, ms | Failed | Checked, millions |
+| --- | --- | --- | --- | --- | --- |
+| Steady, 57 generators | 18; 6,226 | 5,865; 7,307 | 3,463 | 282 | 19 |
+| Steady, 44 generators | 17; 126 | 102; 416 | 207 | 0 | 20 |
+| Faulty roll | 24; 230 | 211; 1,311 | 826 | 0 | 60 |
+| Power loss | 30; 7,668 | 6,914; infinite | 9,833 | 21,945 | 26 |
+| Zone outage in a roll | 37; 4,882 | 1,614; infinite | 21,899 | 83,228 | 36 |
+| Faulty roll | 29; 4,178 | 2,490; infinite | 4,438 | 378,571 | 55 |
+| Power loss | 40; infinite | 9,568; infinite | 12,630 | 135,014 | 23 |
+| Power loss with two machines gone | 26; infinite | 9,568; infinite | 11,812 | 222,280 | 29 |
+
+- **One starved generator sets every group's p99,** because it has 2% of each group's writes. In the first run, one with 59% steal had a median of 6.3 s, and most had a p99 near 100 ms.
+  The 13 with the most steal were dropped, and the others took over their load. No server was replaced.
+- **That did not last.** In the second roll, three other generators had 54 to 63% steal, and all but 253 of the failures. The median generator's p99 was about 170 ms, and the best one's 138 ms.
+  Their errors were timeouts, and the client's own refusals "because calls arrive faster than the leader answers", which blames the wrong side. Whether the client makes
+  its own starvation worse, with probes and new connections, was not examined. Generators on dedicated cores would settle it.
+- **The leader's machine explains little.** In the first roll, writes to leaders on machines with under 10% steal had a p99 of 193 ms, and to those with over 30% one of 285 ms.
+  Those 38 machines, a fifth, led only 8% of the writes, so the health checks did move leaders away. The price was 158 replacements of degraded leaders in that roll, beside 387 planned handovers.
+- **The first rehearsal's p99 was half of the site's,** at the same density. The guess is that the site's VMs also competed with each other for their hosts. It was not tested.
+- **The zone outage stopped nine groups** that had stopped a member between 0.4 and 1.4 s after the partition began to spread, when `safe-to-stop` still passed.
+  Five had two members in the zone. The other four had only one, and their witness: while the witness votes, three data members are no quorum, and it cannot be marked absent without one.
+  The nine groups that stalled for 2.1 to 3.9 s had elected a leader 2.4 to 3.0 s after the partition began.
+- **All 79 zombies exited as superseded,** and no volume was corrupt after any of the three power losses.
+- **`merge` ran out of memory** on a roll's 158 MB of measurements, with the 1 GiB heap of the small tools. It now has the load generator's options.
+- The hook's first version did not list the spare machine, so the controller ignored its output from the first replacement on. Two rehearsals had passed, because all their replacements started in one round.
+
+Not run at this size: 3 TB of data, the catch-up of 20 GB, TLS, an ordered start, and new addresses after a power loss. Each generator checks only its own keys, within one run.
