@@ -32,8 +32,14 @@ Two causes were found, and each has a unit test that times out without its fix.
 
 The compaction after a mass deletion no longer rewrites the blob files on an estimate from key counts, which could fill the disk again. The next poll decides that from their counted garbage.
 
+## Replies in tokens
+
+An independent test filled a refusing group through a gateway, with `MULTI`, `GET`, `EXPIRE` and `EXEC` on one value of 50 KB. Each call's token stored that value for ten minutes, and after some thousand calls no member had space.
+A read under a token now counts as growth. A pop does not, since it removes what its token stores.
+
 ## Limits
 
+- Each deletion through a gateway still stores a small token.
 - A majority with much less space than its leader still fills. So does a quota, which `statfs` does not show.
 - Deleted space returns by the ordinary compactions. After a small deletion, a group can keep refusing.
 

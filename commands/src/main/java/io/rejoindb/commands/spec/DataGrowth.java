@@ -20,11 +20,21 @@ public final class DataGrowth {
 
   /** Returns whether the command in {@code words}, or one that it runs, may add data. */
   public static boolean mayAddData(byte[][] words) {
+    return mayAddData(words, /* isReplyStored= */ false);
+  }
+
+  /** A token stores its command's reply, so a read under one adds a copy of what it returns. */
+  private static boolean mayAddData(byte[][] words, boolean isReplyStored) {
     CommandSpec spec = CommandSpecs.find(words[0]);
-    if (spec == null || !spec.isWrite() || REMOVING_NAMES.contains(spec.getName())) {
+    if (spec == null || REMOVING_NAMES.contains(spec.getName())) {
       return false;
     }
+    if (!spec.isWrite()) {
+      return isReplyStored;
+    }
+    boolean areNestedRepliesStored = isReplyStored || spec.equals(CommandSpecs.ONCE);
     List<Invocation> nested = spec.listNestedCommands(words);
-    return nested.isEmpty() || nested.stream().anyMatch(command -> mayAddData(command.words()));
+    return nested.isEmpty()
+        || nested.stream().anyMatch(command -> mayAddData(command.words(), areNestedRepliesStored));
   }
 }
