@@ -523,7 +523,7 @@ In seed 30155404 of 69423984, the clocks disagreed, and an entry was built at 3.
 The check now takes the time at which the entry was built, which still follows the sending of all its writes. The 5,000 seeds above ran before this change.
 
 Its check of epochs was wrong too. In seed 31012372 of 9bc034e9, forced recoveries of both groups lost a move, and the ballot gave the slot back to its source with a lower epoch.
-The restored copy equalled the live one, but counted as outdated. The check now omits the writes that the restored history of their group has lost. All backup mutants are still caught.
+The restored copy equalled the live one, but counted as outdated. The check now omits the writes that the restored history of their group has lost. A first form compared only terms, which a forced history can repeat (seed 32136208 of a596a7d0). All backup mutants are still caught.
 
 The simulated operator chose between two histories only if `status` named them. In seed 31067024 of 9bc034e9, far beyond the fault bound, only the refusal of `force-recover` did, and the operator repeated that command for ever.
 It now follows the refusal's advice too, by the same rule for which history to keep.

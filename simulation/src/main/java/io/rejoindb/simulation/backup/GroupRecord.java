@@ -8,7 +8,6 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.simulation.host.ClientRequest;
@@ -36,7 +35,6 @@ final class GroupRecord implements Observer {
       long timeMillis,
       long clockErrorMillis,
       HistoryId historyId,
-      Term term,
       LogIndex index,
       SlotOwnership ownership) {}
 
@@ -67,8 +65,19 @@ final class GroupRecord implements Observer {
    */
   boolean tryAddEntry(HistoryId historyId, LogEntry entry) {
     LogEntry known = entries.computeIfAbsent(new Slot(historyId, entry.index()), _ -> entry);
-    return known.position().equals(entry.position())
-        && LoggedState.readMark(known).equals(LoggedState.readMark(entry));
+    return areSameEntry(known, entry);
+  }
+
+  /** Returns whether {@code historyId} has committed the entry of {@code write}. */
+  boolean hasWrite(HistoryId historyId, Acknowledgement write) {
+    LogEntry original = findEntry(write.historyId, write.index);
+    LogEntry entry = findEntry(historyId, write.index);
+    return original != null && entry != null && areSameEntry(original, entry);
+  }
+
+  private static boolean areSameEntry(LogEntry first, LogEntry second) {
+    return first.position().equals(second.position())
+        && LoggedState.readMark(first).equals(LoggedState.readMark(second));
   }
 
   /**
@@ -146,7 +155,6 @@ final class GroupRecord implements Observer {
             ProcessClocks.getCorrectMillis(loop),
             Math.ceilDiv(core.getProcess().getClocks().getUndetectableError(), MILLISECOND),
             write.getHistoryId(),
-            position.term(),
             position.index(),
             OwnershipRows.readOwnership(
                 core.getStorage().getRows().getLatestRows(), initialSlots)));

@@ -197,10 +197,9 @@ final class RestoresAreExact {
 
     /** Returns whether a forced recovery after {@code write} began this history without it. */
     private boolean hasLostWrite(Acknowledgement write) {
-      LogEntry inherited = record.findEntry(backup.historyId(), write.index());
       return !write.historyId().equals(backup.historyId())
           && record.hasStartedServing(backup.historyId(), write.timeMillis(), Long.MAX_VALUE)
-          && (inherited == null || !inherited.position().term().equals(write.term()));
+          && !record.hasWrite(backup.historyId(), write);
     }
 
     void checkWrites() {
