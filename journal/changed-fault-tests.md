@@ -539,7 +539,7 @@ It ran nothing, so each verdict is an inference from the source. † marks a cha
 | File | What it could hide | What would restore it |
 | --- | --- | --- |
 | † `GroupStateTest` | The assertion that a refused open leaves no compactor thread was **deleted, not replaced**, when the compactor moved to a pool. A poll that reads the closed database would pass. The factory still starts the polls last. | Require that a refused open has scheduled no poll. |
-| † `KubernetesManifestsTest` | `noServiceSelectsPodsOfAnotherCluster` was **narrowed, not fixed**: only the new seed service is checked. The service `rejoindb` still selects other clusters' pods, so a client that keeps it as its seed can reach them. | An expected failure for that service, until no pod of 0.2.0 needs it. The changelog now names the new seed. |
+| † `KubernetesManifestsTest` | `noServiceSelectsPodsOfAnotherCluster` was **narrowed, not fixed**: only the new seed service is checked. The service `rejoindb` still selects other clusters' pods, so a client that keeps it as its seed can reach them. | Done: the expected failure is back. The changelog names the new seed. |
 | † `benchmarks/site/machine.py` | A rolled-back volume is now synced, which removes a fault that the site test had exposed: a power loss after an unsynced copy. The server was fixed too, but `LocalDiskTest` checks only which files it syncs. | Copy without the syncs again. |
 | `Operator` | It also chooses a history if only the refusal of `force-recover` asks for that, so no seed notices that `status` gives no such advice. It applies only beyond the fault bound. | Make `status` report `OTHER_HISTORY` in seed 31067024, or keep that as an expected failure. |
 | `PipelineOrderTest.ioredisKeepsItsConnectionAfterARefusal` | It required that the next write succeeds, and now expects its failure. The manual states that price of closing the hole. | Only the former promise |

@@ -55,6 +55,18 @@ class KubernetesManifestsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The service of the DNS names must also select the pods of release 0.2.0",
+      withExceptions = AssertionError.class)
+  void noServiceSelectsPodsOfAnotherCluster() throws IOException {
+    String otherManifests = formatCluster(new ClusterLayout("carts", 1, 3, 1), "carts", "1Gi");
+    List<String> otherLabels = listPodLabels(otherManifests, "carts-0");
+
+    assertThat(listServiceSelectors(formatCluster(LAYOUT, "rejoindb", "1Gi")))
+        .noneMatch(otherLabels::containsAll);
+  }
+
+  @Test
   void seedServiceSelectsNoPodOfAnotherCluster() throws IOException {
     String otherManifests = formatCluster(new ClusterLayout("carts", 1, 3, 1), "carts", "1Gi");
     List<String> otherLabels = listPodLabels(otherManifests, "carts-0");
