@@ -22,7 +22,7 @@ PORTS_PER_PROCESS = 3
 PROBE_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 600
 RESTART_POLL_INTERVAL_SECONDS = 1
-SIGSTOP_SECONDS = 0.1  # The signal is asynchronous.
+STOP_POLL_INTERVAL_SECONDS = 0.01
 START_TIME = re.compile(r"^rejoindb_process_start_time_seconds\S* (\S+)$", re.MULTILINE)
 
 
@@ -44,14 +44,17 @@ def draw_fraction(*labels):
     return int.from_bytes(hashlib.sha256(repr(labels).encode()).digest()[:6], "big") / 2**48
 
 
-def copy_durably(source, target):
-    """Without the syncs, a later power loss would damage the volume."""
-    shutil.copytree(source, target)
-    for path in [*target.rglob("*"), target, target.parent]:
-        descriptor = os.open(path, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
-    return target
+def wait_until_stopped(process_id):
+    """SIGSTOP is asynchronous, and a thread first completes its disk write."""
+
+    def is_stopped(thread):
+        try:
+            return (thread / "stat").read_text().rpartition(")")[2].split()[0] in "TZX"
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    while not all(map(is_stopped, Path(f"/proc/{process_id}/task").iterdir())):
+        time.sleep(STOP_POLL_INTERVAL_SECONDS)
 
 
 def sleep_until(epoch_seconds):
@@ -154,8 +157,8 @@ class Machine:
         process_id, volume = self.find_process_id(name), self.get_volume(name)
         self.log_action(f"SIGSTOP {name}")
         os.kill(process_id, signal.SIGSTOP)
-        time.sleep(SIGSTOP_SECONDS)
-        clone = copy_durably(volume, self.volume_directory / f"{name}.{process_id}")
+        wait_until_stopped(process_id)
+        clone = shutil.copytree(volume, self.volume_directory / f"{name}.{process_id}")
         link = self.volume_directory / f"{name}.attached"
         link.unlink(missing_ok=True)
         link.symlink_to(clone.name)
@@ -177,10 +180,10 @@ class Machine:
 
     def save_volume(self, name):
         """Takes a crash-consistent copy, for a later rollback. The process pauses meanwhile."""
-        if self.find_process_id(name) is not None:
+        if (process_id := self.find_process_id(name)) is not None:
             shutil.rmtree(self.get_saved_volume(name), ignore_errors=True)
             with self.pause_processes([name]):
-                time.sleep(SIGSTOP_SECONDS)
+                wait_until_stopped(process_id)
                 shutil.copytree(self.get_volume(name), self.get_saved_volume(name))
 
     def get_saved_volume(self, name):
@@ -191,7 +194,7 @@ class Machine:
         volume = self.get_volume(name)
         shutil.rmtree(volume, ignore_errors=True)
         if self.get_saved_volume(name).exists():
-            copy_durably(self.get_saved_volume(name), volume)
+            shutil.copytree(self.get_saved_volume(name), volume)
             shutil.rmtree(self.get_saved_volume(name))
             self.log_action(f"roll-back {name}")
         else:

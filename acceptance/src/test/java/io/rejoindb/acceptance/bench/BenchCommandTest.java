@@ -98,7 +98,7 @@ class BenchCommandTest {
   void sendsLoadThroughGateway() throws Exception {
     LocalCluster cluster =
         clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Map.of()));
-    ServerProcess gateway = cluster.startGateway();
+    ServerProcess gateway = cluster.startGateway("--timeout=1m");
     Object[] options = {
       "--config", cluster.getConfig().getFile(), "--gateway", gateway.getAddress()
     };
