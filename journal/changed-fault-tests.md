@@ -568,3 +568,6 @@ The others:
 | † `IndexTest`, `PartitionedIndexTest` | Both are new in this range, and their gateways' timeout then rose from 10 s to 1 minute; the second also got an election timeout of 1 s. They assert no latency, but no longer notice a command that takes over 10 s. This reader proposed that change before any failure, so its verdict is not independent. |
 
 The other edited files only gained cases or helpers. New tests were read only for their dependence on timing.
+
+`NativeRuntimeTest.identicalStartsShareNoGenerationOrInstanceOrNonce` once failed to open its own listener again, probably because a process that another test was starting still held the closed one.
+It now keeps one listener, and asserts the same. `PortRange` no longer listens to probe a port, for the same reason. Neither change has a second reader.

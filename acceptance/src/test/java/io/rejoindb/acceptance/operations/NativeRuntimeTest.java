@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,10 +53,11 @@ class NativeRuntimeTest {
     Address peer = cluster.getAddresses().getAddress(cluster.getLocalNames().getLast());
     List<Object> values = new ArrayList<>();
 
-    for (int start = 0; start < START_COUNT; start++) {
-      cluster.getVolumes().attachVolume(name, cluster.getVolumes().createEmptyVolume(name));
-      try (ServerSocket listener =
-          new ServerSocket(Ports.getPeerPort(peer), 0, InetAddress.getByName(peer.host()))) {
+    // A process that another test is starting can hold a closed listener, so it is opened once.
+    try (ServerSocket listener =
+        new ServerSocket(Ports.getPeerPort(peer), 0, InetAddress.getByName(peer.host()))) {
+      for (int start = 0; start < START_COUNT; start++) {
+        cluster.getVolumes().attachVolume(name, cluster.getVolumes().createEmptyVolume(name));
         listener.setSoTimeout((int) LocalCluster.TIMEOUT.toMillis());
         ServerProcess process = cluster.start(name);
         process.waitForEvent("GENERATION_OPENED", LocalCluster.TIMEOUT);
@@ -64,6 +66,7 @@ class NativeRuntimeTest {
         values.add(hello.sender().instanceId());
         values.add(hello.nonce());
         process.kill();
+        closePendingConnections(listener);
       }
     }
 
@@ -151,6 +154,17 @@ class NativeRuntimeTest {
   private LocalCluster createCluster(ClusterLayout layout, String setupCommand) throws IOException {
     Launcher launcher = Launchers.createNative(clusters.createDirectory(), setupCommand);
     return clusters.create(layout, 0, Map.of(), launcher);
+  }
+
+  private static void closePendingConnections(ServerSocket listener) throws IOException {
+    listener.setSoTimeout(10);
+    try {
+      while (true) {
+        listener.accept().close();
+      }
+    } catch (SocketTimeoutException _) {
+      // The backlog is empty.
+    }
   }
 
   private static Hello readHello(ServerSocket listener) throws IOException {
