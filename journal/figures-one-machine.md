@@ -1,6 +1,6 @@
 # Figures of earlier builds, on one machine
 
-[performance.md](../docs/performance.md) has the current figures. Except for [those of 7f6d5a61](#the-last-figures-before-the-native-executable), these are of builds up to 4e782122.
+[performance.md](../docs/performance.md) has the current figures. Except for [those of 609c6daf](#the-first-native-figures) and [of 7f6d5a61](#the-last-figures-before-the-native-executable), these are of builds up to 4e782122.
 [scale.md](figures-many-machines.md) has the figures of many groups on many machines, and [benchmarking.md](../docs/benchmarking.md) explains the tools.
 Unless stated, one group of five and a witness share an idle 32-vCPU AMD EPYC VM and one virtual disk with the load generator. Systems and
 builds run alternately, and a cell lists every run.
@@ -8,6 +8,103 @@ builds run alternately, and a cell lists every run.
 **Slower than in 0.1.0:** [reads at top throughput](#short-runs), [commands on thousands of elements](#command-families), and
 [restarts on a saturated machine](#many-groups-on-one-machine). A replica also takes [more memory](#average-group).
 Unless they name 0.2.0, the figures predate the [second sync of each log batch](bugs/lost-log-segment-is-undetected.md), which made a single write 30 to 50% slower.
+
+## The first native figures
+
+Here, *this build* is commit 609c6daf, with native servers unless stated. It ran alternately with 0.2.0 (4e782122) on one 32-vCPU AMD EPYC VM. No run had a violation, and requests failed only where a table says so.
+*Steal time* is the CPU time that the host withheld during a whole command, summed over the vCPUs. It was far higher than in the current figures, so the difference from those is not all the code's.
+
+### Restarts, at 609c6daf
+
+24 groups, each with 150 writes/s and 625 reads/s. In every group, a member stops 1 s after the previous one has returned, so a faster build gets more restarts.
+
+```sh
+./rejoindb bench --groups 24 --scenario rolling-restart --warm-up 40s --duration 60s
+```
+
+| | This build | 0.2.0 |
+| --- | --- | --- |
+| Worst group's write p99, ms | **532, 29, 52** | Infinite, infinite, 2,982 |
+| Failed requests | **0, 0, 0** | 52,333; 9,379; 3,654 |
+| Steal time, s | 1,874; 2; 207 | 2,053; 358; 17 |
+| Write p50, ms | 119, 8.8, 14 | 610, 257, 218 |
+| Longest write stall, ms | 728, 67, 72 | 7,611; 3,334; 2,209 |
+| Restarts | 586, 937, 895 | 162, 239, 317 |
+| Cores per group, including the starts | 0.55, 0.77, 0.78 | 0.80, 1.02, 1.07 |
+| A replica's anonymous memory, MiB | 23, 24, 24 | 87, 84, 82 |
+| Generator's scheduling lag p99, ms | 61, 2.5, 3.6 | 553, 113, 29 |
+
+A p99 is infinite if over 1% of a group's writes failed. In the first run of each command with 24 groups, here and below, the host withheld 34 to 45% of the VM's CPU time.
+Those runs show a saturated machine, and their cores per group are low for that reason.
+
+### A fixed schedule, and no restarts, at 609c6daf
+
+These runs are of this build only. With `--restart-interval`, each group restarts one member per interval. None of those restarts was late.
+The 48 groups are on tmpfs, so their figures include no disk sync. They were not run on the disk.
+
+```sh
+./rejoindb bench --groups 24 --warm-up 10s --duration 15s
+./rejoindb bench --groups 24 --scenario rolling-restart --restart-interval 4s --warm-up 10s --duration 20s
+./rejoindb bench --groups 48 --scenario rolling-restart --restart-interval 3s --warm-up 5s --duration 15s --directory /dev/shm
+```
+
+| | 24 groups, no restarts | 24 groups, 120 restarts | 48 groups, 240 restarts |
+| --- | --- | --- | --- |
+| Worst group's write p99, ms | 240, 22, 11 | 578, 47, 16 | 57, 26, 74 |
+| Steal time, s | 447, 9, 0 | 686, 98, 4 | 31, 4, 64 |
+| Write p50, ms | 55, 6.3, 3.1 | 88, 14, 6.6 | 9.0, 4.8, 9.3 |
+| Longest write stall, ms | 210, 39, 21 | 503, 60, 35 | 89, 59, 119 |
+| Cores per group | 0.58, 0.76, 0.68 | 0.54, 0.75, 0.75 | 0.51, 0.52, 0.49 |
+| A replica's anonymous memory, MiB | 25, 25, 25 | 24, 24, 24 | 23, 23, 23 |
+| Generator's scheduling lag p99, ms | 21, 1.4, 0.3 | 28, 3.3, 0.9 | 5.2, 2.1, 5.7 |
+
+### Throughput, at 609c6daf
+
+One group with 1,000 orders and shipments, which fit in its caches, and 512 requests outstanding. The runs are short.
+**The native executable's median rate is 23% below the JVM's**.
+
+```sh
+./rejoindb bench --concurrency 512 --read-share 0.8 --warm-up 8s --duration 4s --max-read-back-keys 5000
+```
+
+| | This build | With `REJOINDB_RUNTIME=jvm` | 0.2.0 |
+| --- | --- | --- | --- |
+| Thousand writes/s | 25, 27, 31 | 29, 36, 35 | 37, 35, 36 |
+| Thousand reads/s, at the same time | 100, 109, 123 | 117, 143, 141 | 147, 140, 142 |
+| Write p99, ms | 24, 20, 17 | 19, 14, 11 | 13, 12, 19 |
+| CPU per operation on all replicas, µs | 78, 78, 73 | 76, 68, 70 | 66, 67, 67 |
+| Steal time, s | 8, 8, 12 | 15, 4, 4 | 1, 2, 0 |
+
+### One client, at 609c6daf
+
+One write at a time, with at most 1 s of steal time in a run.
+
+```sh
+./rejoindb bench --concurrency 1 --read-share 0 --warm-up 8s --duration 3s
+```
+
+| | This build | 0.2.0 |
+| --- | --- | --- |
+| Write p50, ms | 1.9, 1.5, 1.4 | 1.7, 1.8, 2.2 |
+| Write p99, ms | 3.5, 3.0, 3.3 | 4.7, 5.1, 6.3 |
+
+### Cost of a group and of a start, at 609c6daf
+
+Five replicas and a witness, with 150 `SET`s and 625 `GET`s of 1 KiB a second, and at most 1 s of steal time in a run. A start's CPU time covers its first 4 s, and includes the requests that it serves.
+A member is *proven* once its group has admitted it.
+
+```sh
+benchmarks/group-cost.py warm-up steady loaded-start idle-start --steady-seconds 8 --start-seconds 4 \
+  --warm-up-seconds 3   # 20 for 0.2.0, whose JVMs must compile
+```
+
+| | This build | 0.2.0 |
+| --- | --- | --- |
+| Cores of the steady group | 0.66, 0.79, 0.62 | 0.79, 0.89, 0.81 |
+| A follower's start in the idle group: CPU s | 0.13, 0.10, 0.11 | 1.8, 1.4, 1.6 |
+| From exec to proven, ms | 138, 114, 139 | 621, 446, 516 |
+| A follower's start under that load: CPU s | 0.52, 0.53, 0.45 | 3.2, 2.7, 3.6 |
+| From exec to proven, ms | 162, 123, 147 | 696, 494, 668 |
 
 ## The last figures before the native executable
 

@@ -72,7 +72,7 @@ This compiler inlines only methods below a fixed size, so `ArrayList`'s iterator
 The JVM remains faster for a hot group. With `orders` writes alone, 2,048 in flight, and a group of three on 6 vCPUs that other jobs also used, one run gave 20,800 writes/s natively,
 and one 30,700 on the JVM. Before the changes of the heap and of inlining, three runs on 32 idle vCPUs gave 25,500 to 32,600, against 70,000 to 78,000. That was not repeated.
 The profile is flat. Copying arrays, the collector, and `CRC32` through JNI each take a few percent.
-[docs/performance.md](../docs/performance.md#throughput) compares both runtimes at 609c6daf, with 80% reads.
+[The first native figures](figures-one-machine.md#the-first-native-figures) compare both runtimes at 609c6daf, with 80% reads.
 
 In the runs of `group-cost.py` on that page, the step `warm-up`, at 1,500 writes/s and 6,250 reads/s, had a write p99 of 47, 45 and 72 ms natively, and 7.7, 8.3 and 9.3 ms for 0.2.0.
 The step lasted 3 s for one and 20 s for the other, and includes the generator's own start, so these are not comparable. The cause was not examined.

@@ -7,7 +7,7 @@
 **Cause.** Sixty groups need more cores than the machine has. Below that, a new leader is slow until the JIT has compiled it. The Java client allows 3 s for that, and then takes a growing backlog for an overload.
 A model shows those refusals. Their share of the real failures was not measured.
 
-**On the native executable.** The failures above were on the JVM. At 609c6daf, [rolls of 24 and 48 groups](../../docs/performance.md#restarts) on 32 vCPUs failed no request in nine native runs. In two of them the host withheld
+**On the native executable.** The failures above were on the JVM. At 609c6daf, [rolls of 24 and 48 groups](../figures-one-machine.md#the-first-native-figures) on 32 vCPUs failed no request in nine native runs. In two of them the host withheld
 40 to 45% of the CPU time, and the worst group's write p99 was 532 and 578 ms. Sixty groups were not run again, nor were that build's JVM servers.
 
 **Without a restart.** `LinkFaultsTest.oneCutLinkCausesNoElection` twice failed requests on a busy machine. With its three clusters on two shared cores, 2 of 9 cases failed 16 and 36 requests, which the client
