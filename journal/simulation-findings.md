@@ -338,3 +338,5 @@ Seed 30257912 at 69423984 refused the restore of the latest point. A slot had mo
 | Commit da9be6f9 and three later ones | 530,395 | 3: a [needless close](bugs/refused-attempt-is-repeated.md), and twice a [defect of the model](simulation-findings.md#a-member-that-never-joined-a-forced-history), since fixed |
 | Commit ea06da36, a third with slot moves | 303,000 | 0 |
 | Commit 69423984 | 304,458 | 2: a [refused restore](#a-restore-refused-for-a-slot-with-one-owner), and a [gap of the checker](changed-fault-tests.md), since fixed |
+| Commit 9bc034e9 | 93,376 | 3: a needless close, and two [gaps of the checker and the operator](changed-fault-tests.md), since fixed |
+| Commit a596a7d0 | 219,997 | 1: a gap of the checker, since fixed |
