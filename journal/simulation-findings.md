@@ -326,6 +326,15 @@ It now forces a recovery in exactly that state, and both seeds converge. The fau
 Seed 30257912 at 69423984 refused the restore of the latest point. A slot had moved from group 0 to 1 and on to 2 during the backup, which copied groups 0 and 2 before both moves, and group 1 after its release.
 `LatestCut` undid every change of the owner, but group 2's archive still had the start of its import, which together with that release made the slot count as in transit. It now undoes that start too.
 
+## Three open seeds
+
+They fail on 3f2ee69b, without a wrong answer. The first two are beyond the fault bound. The causes are read from their traces, and not yet confirmed by a fix.
+
+- **33104211** does not converge. A rebuild is refused for the volume of a retired name. `GroupRebuilder` kills that process, but gives it no empty volume, so it returns on the old one.
+- **33092933** breaks `MovesEnd`. A group counts as converged while two members are still stopping. It then waits for a repeated `force-recover`, since no other group has learned its new history, and the operator no longer acts.
+- **33153767** does not converge within the bound. After `declare-lost`, the coordinator waits for its observers for a minute. That seed times out half of all requests to them, also after the faults.
+  Some requests seem to succeed, so the recovery may need two successes in a row, or may lose the first. That is not diagnosed.
+
 ## Long runs
 
 | Build | Seeds | Failed |
@@ -340,3 +349,4 @@ Seed 30257912 at 69423984 refused the restore of the latest point. A slot had mo
 | Commit 69423984 | 304,458 | 2: a [refused restore](#a-restore-refused-for-a-slot-with-one-owner), and a [gap of the checker](changed-fault-tests.md), since fixed |
 | Commit 9bc034e9 | 93,376 | 3: a needless close, and two [gaps of the checker and the operator](changed-fault-tests.md), since fixed |
 | Commit a596a7d0 | 219,997 | 1: a gap of the checker, since fixed |
+| Commit 3f2ee69b | 201,580 | 3, [still open](#three-open-seeds) |
