@@ -20,6 +20,11 @@ public final class IndexSchema {
         .addWords("SCHEMA");
   }
 
+  /** Returns the index that {@code FT.CREATE} with {@code arguments} defines. */
+  public static IndexSchema ofArguments(List<String> arguments) {
+    return new IndexSchema(List.copyOf(arguments));
+  }
+
   /**
    * Adds a field of tags. {@code options} are those of {@code TAG}, such as {@code PARTITIONED}.
    */

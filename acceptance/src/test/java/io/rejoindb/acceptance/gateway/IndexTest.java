@@ -20,9 +20,11 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
+import io.rejoindb.resp.search.IndexField;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +115,57 @@ class IndexTest {
     Cli.assertSucceeds("verify", "--config", configFile);
 
     assertLateOrders(clusters.connect(clusters.restore(backups)));
+  }
+
+  @Test
+  void importCreatesTheIndexesOfAnExport() throws Exception {
+    LocalCluster source = startCluster();
+    RejoinClient sourceClient = clusters.connect(source);
+    writeOrders(sourceClient, 0, ORDER_COUNT);
+    for (IndexSchema schema :
+        List.of(
+            IndexSchema.of("orders", "order:").withTag("state").withNumber("deadline"),
+            IndexSchema.of("notes").withTag("note"),
+            IndexSchema.of("dropped").withTag("state"))) {
+      assertThat(sourceClient.getIndexes().create(schema)).isTrue();
+    }
+    assertThat(sourceClient.getIndexes().drop("dropped")).isTrue();
+    Path export = clusters.createDirectory();
+    Cli.assertSucceeds("export", "--config", source.getConfig().getFile(), "--directory", export);
+    LocalCluster target = startCluster();
+    RejoinClient client = clusters.connect(target);
+    assertThat(client.getIndexes().create(IndexSchema.of("notes").withNumber("note"))).isTrue();
+    Object[] importArguments = {
+      "import",
+      "--config",
+      target.getConfig().getFile(),
+      "--progress-directory",
+      clusters.createDirectory(),
+      export
+    };
+    Path indexFile = export.resolve("indexes.json");
+    String definitions = Files.readString(indexFile);
+
+    for (String invalidText : List.of("{}", definitions.replace("NUMERIC", "TEXT"))) {
+      Files.writeString(indexFile, invalidText);
+      Cli.Result refusal = Cli.run(importArguments);
+      assertThat(refusal.exitCode()).isEqualTo(2);
+      assertThat(refusal.errorOutput()).contains(indexFile.toString());
+      assertThat(client.execute(Commands.getRecord("order:1"))).isEmpty();
+    }
+    Files.writeString(indexFile, "\uFEFF" + definitions.replace("\n", "\r\n"));
+    Cli.Result result = Cli.run(importArguments);
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+    assertThat(result.errorOutput()).contains("Created index orders", "Kept index notes");
+    assertThat(client.getIndexes().listNames()).containsExactlyInAnyOrder("orders", "notes");
+    assertThat(client.getIndexes().getInfo("notes").fields())
+        .extracting(IndexField::type)
+        .containsExactly(IndexField.Type.NUMERIC);
+    assertLateOrders(client);
+    Cli.Result repetition = Cli.run(importArguments);
+    assertThat(repetition.exitCode()).isZero();
+    assertThat(repetition.errorOutput()).doesNotContain("index orders");
   }
 
   private static void checkCommands(TextConnection client) throws IOException {

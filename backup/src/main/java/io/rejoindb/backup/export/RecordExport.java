@@ -137,6 +137,10 @@ public record RecordExport(
       RecordPrinter printer = new RecordPrinter(lines);
       store.scanRecords(selection.getSlots(), selection.getPrefixBytes(), printer::addPart);
       printer.writeLastLine();
+      // The owner of slot 0 accepts each change of the catalog before any other group.
+      if (selection.selectsAllRecords() && store.getOwnedSlots().contains(0)) {
+        ExportedIndexes.ofCatalog(store.readIndexCatalog()).write(directory);
+      }
       lines.flush();
       output.getChannel().force(false);
     }

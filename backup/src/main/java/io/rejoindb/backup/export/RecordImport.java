@@ -62,13 +62,14 @@ public final class RecordImport {
 
   /**
    * Imports {@code paths} in order, each a file or the directory of an export, whose files share no
-   * key. It writes nothing if one is invalid.
+   * key, and then creates the exports' indexes. It writes nothing if one is invalid.
    */
   public WriteCounts importFiles(List<Path> paths, Resumption resumption) throws IOException {
     List<List<ValidFile>> filesByPath = new ArrayList<>();
     for (Path path : paths) {
       filesByPath.add(validatePath(path));
     }
+    List<ExportedIndexes> indexesByPath = paths.stream().map(ExportedIndexes::read).toList();
     List<ValidFile> allFiles = filesByPath.stream().flatMap(List::stream).toList();
     UUID importId = deriveImportId(allFiles);
     List<List<Input>> inputsByPath = createInputs(importId, filesByPath);
@@ -88,6 +89,9 @@ public final class RecordImport {
       counts.addAll(Parallel.map(inputs, options.parallelism(), this::importRemainingLines));
     }
     histories.checkUnchanged(GroupHistories.fetchHistories(client, slots), RESTART_REMEDY);
+    for (ExportedIndexes indexes : indexesByPath) {
+      indexes.createMissingIndexes(client.getIndexes(), options.progress());
+    }
     deleteProgress(allInputs, historiesFile);
     return WriteCounts.sum(counts);
   }

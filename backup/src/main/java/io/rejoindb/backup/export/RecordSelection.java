@@ -16,6 +16,10 @@ import java.util.List;
  * @param groups empty for all
  */
 public record RecordSelection(List<GroupId> groups, String prefix) {
+  boolean selectsAllRecords() {
+    return groups.isEmpty() && prefix.isEmpty();
+  }
+
   byte[] getPrefixBytes() {
     return prefix.getBytes(UTF_8);
   }

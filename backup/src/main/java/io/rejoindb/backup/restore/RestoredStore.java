@@ -19,10 +19,12 @@ import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.feed.RecordScanner;
+import io.rejoindb.records.keyspace.CatalogRows;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.Change;
+import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.LocalImage;
 import io.rejoindb.storage.log.LogRange;
@@ -136,6 +138,12 @@ public final class RestoredStore implements AutoCloseable {
       RowKey rowKey = RowKeys.forRecord(key);
       byte[] row = snapshot.getValue(rowKey);
       return row != null && !isExpired(new StoredRecord(rowKey, row).getExpiryTime());
+    }
+  }
+
+  public IndexCatalog readIndexCatalog() {
+    try (RowSnapshot snapshot = openSnapshot()) {
+      return CatalogRows.readCatalog(snapshot);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A group's copy of the {@link IndexCatalog}, and the rows that start and end with an index. */
-final class CatalogRows {
+public final class CatalogRows {
   /** Spares each query from parsing the definitions again. */
   private static volatile @Nullable DecodedRow latest;
 
@@ -20,7 +20,7 @@ final class CatalogRows {
 
   private CatalogRows() {}
 
-  static IndexCatalog readCatalog(RowReader rows) {
+  public static IndexCatalog readCatalog(RowReader rows) {
     byte[] row = rows.getValue(IndexKeys.CATALOG);
     if (row == null) {
       return IndexCatalog.EMPTY;

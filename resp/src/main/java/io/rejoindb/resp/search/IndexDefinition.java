@@ -79,7 +79,7 @@ public final class IndexDefinition {
   }
 
   /** Returns the arguments that {@link #parse} reads. */
-  List<String> listWords() {
+  public List<String> listWords() {
     List<String> words = new ArrayList<>(List.of(name, "PREFIX", String.valueOf(prefixes.size())));
     words.addAll(prefixes);
     words.add("SCHEMA");
