@@ -7,7 +7,8 @@
 . "$(dirname "$0")/loopback-site.sh"
 
 group_count=${2:?expected OUTPUT_DIRECTORY GROUP_COUNT}
-readonly THREADS_PER_GROUP=92 MIB_PER_GROUP=150 USAGE_SECONDS=20 SETTLE_SECONDS=15 ROUND_SECONDS=20
+# A process has 13 threads at this load, but 16 while it starts and answers status requests.
+readonly THREADS_PER_GROUP=81 MIB_PER_GROUP=150 USAGE_SECONDS=20 SETTLE_SECONDS=15 ROUND_SECONDS=20
 export REJOINDB_RUNTIME=native
 
 # Usage: require_capacity RESOURCE AVAILABLE_AMOUNT AMOUNT_PER_GROUP
@@ -64,13 +65,18 @@ summarize usage logs/*.usage >"$group_count.json"
 
 get_status >before.json
 kill_time=$((EPOCHSECONDS + 10))
-start_load restart $kill_time $((15 + group_count / 20))
+restart_load_seconds=$((20 + group_count / 4))
+start_load restart $kill_time $restart_load_seconds
 sleep $((kill_time + 2 - EPOCHSECONDS))
 run_on_all kill
 start_time=$EPOCHREALTIME
 run_on_all start
-wait $!
 wait_until_healthy
+if ((EPOCHSECONDS >= kill_time + restart_load_seconds)); then
+  echo "The checked load of $restart_load_seconds s ended before every group was healthy" >&2
+  exit 1
+fi
+wait $!
 wait_until_settled
 get_status >after.json
 summarize recovery before.json after.json restart.json --at "$start_time" >recovery.json

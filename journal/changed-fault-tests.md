@@ -543,7 +543,7 @@ It ran nothing, so each verdict is an inference from the source. † marks a cha
 | † `benchmarks/site/machine.py` | A rolled-back volume is now synced, which removes a fault that the site test had exposed: a power loss after an unsynced copy. The server was fixed too, but `LocalDiskTest` checks only which files it syncs. | Done: it copies without the syncs again. No power loss has been run since. |
 | `Operator` | It also chooses a history if only the refusal of `force-recover` asks for that, so no seed notices that `status` gives no such advice. It applies only beyond the fault bound. | Make `status` report `OTHER_HISTORY` in seed 31067024, or keep that as an expected failure. |
 | `PipelineOrderTest.ioredisKeepsItsConnectionAfterARefusal` | It required that the next write succeeds, and now expects its failure. The manual states that price of closing the hole. | Only the former promise |
-| † `benchmarks/dense-site.sh` | The checked load around the cold restart lasts 35 s instead of 120 s at 400 groups, so it misses a violation in a later recovery. A checked rolling restart is new. | End that load once the site is healthy. |
+| † `benchmarks/dense-site.sh` | The checked load around the cold restart lasts 35 s instead of 120 s at 400 groups, so it misses a violation in a later recovery. A checked rolling restart is new. | Done: it lasts 120 s again, and the script fails unless every group is healthy before it ends. |
 
 The others:
 

@@ -25,7 +25,16 @@ kernel's 32,768 ids. The limit was left as it was. One run of 300 groups, on an 
 | Its terms | One in 158 groups, two in 131, and up to five in 11. The one disk stalled all volumes for over 2 s, and 159 leaders handed over for that. |
 | Roll | 1,506 restarts in 104 s; no failed request; write p99 165 ms |
 
-A replica has fewer threads since e721d315, 13 to 14 on average in the second slice. 400 groups on one machine were not tried again, and the script's check of the thread ids still has the earlier figure.
+A replica has fewer threads since e721d315. One run of 20 groups at 6c1150a0 sampled them twice a second, on 4 saturated vCPUs:
+
+| Threads per process | When |
+| --- | --- |
+| 13.1, with 17 MiB | Under the script's load |
+| 15.0 | While `status` is polled. Serving a request, reading the store and measuring the disk each take a pooled thread. |
+| 16.0 | Just after all processes have started |
+
+The script's check of the thread ids uses the peak, 81 for a group, because [sizing by the mean](dense-site.md#threads) has failed before. 400 groups need 32,400 ids, and this VM uses about 500 by itself,
+so the check admits at most 398.
 
 ## The first slice
 
