@@ -571,3 +571,10 @@ The other edited files only gained cases or helpers. New tests were read only fo
 
 `NativeRuntimeTest.identicalStartsShareNoGenerationOrInstanceOrNonce` once failed to open its own listener again, probably because a process that another test was starting still held the closed one.
 It now keeps one listener, and asserts the same. `PortRange` no longer listens to probe a port, for the same reason. Neither change has a second reader.
+
+## The simulator after 3f2ee69b
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `Convergence` | A voter that is shutting down does not count ([seed 33092933](simulation-findings.md#three-seeds-that-did-not-converge)). | Stricter: the group must also converge after that exit. |
+| `GroupRebuilder` | A retired name that a refusal names restarts on an empty volume, like any other (seed 33104211). | As strict: it does what the refusal says, and only then. |

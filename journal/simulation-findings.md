@@ -326,14 +326,23 @@ It now forces a recovery in exactly that state, and both seeds converge. The fau
 Seed 30257912 at 69423984 refused the restore of the latest point. A slot had moved from group 0 to 1 and on to 2 during the backup, which copied groups 0 and 2 before both moves, and group 1 after its release.
 `LatestCut` undid every change of the owner, but group 2's archive still had the start of its import, which together with that release made the slot count as in transit. It now undoes that start too.
 
-## Three open seeds
+## Three seeds that did not converge
 
-They fail on 3f2ee69b, without a wrong answer. The first two are beyond the fault bound. The causes are read from their traces, and not yet confirmed by a fix.
+They failed on 3f2ee69b, without a wrong answer. Each passes on that commit with its own fix alone.
 
-- **33104211** does not converge. A rebuild is refused for the volume of a retired name. `GroupRebuilder` kills that process, but gives it no empty volume, so it returns on the old one.
-- **33092933** breaks `MovesEnd`. A group counts as converged while two members are still stopping. It then waits for a repeated `force-recover`, since no other group has learned its new history, and the operator no longer acts.
-- **33153767** does not converge within the bound. After `declare-lost`, the coordinator waits for its observers for a minute. That seed times out half of all requests to them, also after the faults.
-  Some requests seem to succeed, so the recovery may need two successes in a row, or may lose the first. That is not diagnosed.
+**33153767, a defect of the core.** After a request to the observers had failed, the coordinator dropped its Probe round and repeated the request outside any round.
+A quorum of answers then only started a new round, with a new request, so a recovery needed two successes in a row. That seed fails half of all requests, and had no such pair in a minute.
+With real processes, it cost a second timeout of 1.5 s whenever the observers had started late and one of them stayed down.
+Accepting the answer for a later round would have made the watermarks older than the round's evidence. Instead, each repeated request now starts a round of its own.
+`ZoneOutageTest.recoveryNeedsOnlyOneQuorumOfAnswersAfterAFailedRequest` is the script.
+
+Its first form showed something else, which is unchanged. Members with equal logs yield to the first one for as long as one request to the observers lasts. If that request fails
+and the next lasts until its timeout, several can start their Prepare within a millisecond, which costs a term.
+
+**33104211, the operator.** A rebuild was refused for the volume of a retired name, with the advice to start it on an empty one. `GroupRebuilder` only killed a retired name, which then returned on its old volume. It now follows the advice.
+
+**33092933, the convergence check.** A group counted as converged while two voters were still shutting down. Their exit came before the ballot that syncs a forced history at the observers,
+so the group rightly waited for a repeated `force-recover`, and the operator no longer acted. A voter that is shutting down no longer counts. `OperatorTest` has both cases.
 
 ## Long runs
 
@@ -349,4 +358,4 @@ They fail on 3f2ee69b, without a wrong answer. The first two are beyond the faul
 | Commit 69423984 | 304,458 | 2: a [refused restore](#a-restore-refused-for-a-slot-with-one-owner), and a [gap of the checker](changed-fault-tests.md), since fixed |
 | Commit 9bc034e9 | 93,376 | 3: a needless close, and two [gaps of the checker and the operator](changed-fault-tests.md), since fixed |
 | Commit a596a7d0 | 219,997 | 1: a gap of the checker, since fixed |
-| Commit 3f2ee69b | 201,580 | 3, [still open](#three-open-seeds) |
+| Commit 3f2ee69b | 201,580 | 3: a [slow recovery and two gaps of the simulator](#three-seeds-that-did-not-converge), since fixed |

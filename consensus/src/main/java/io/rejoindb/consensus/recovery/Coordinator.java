@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.recovery;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.message.Message;
@@ -176,9 +177,6 @@ public final class Coordinator {
             ? forcedRecovery.findObstacle(
                 evidence, observerReports.getHighestOtherEpoch(evidence.getHistory().id()))
             : assessor.findObstacle(evidence);
-    if (found == null) {
-      found = observerReports.findQuorumObstacle();
-    }
     if (found == null && state.isStorageStalled()) {
       found =
           new RecoveryObstacle(
@@ -189,18 +187,21 @@ public final class Coordinator {
     if (found == null && isYielding()) {
       retries.staggerRetry();
     }
-    setObstacle(
-        found != null
-            ? found
-            : new RecoveryObstacle(
-                RecoveryObstacle.Kind.IN_PROGRESS,
-                List.of(),
-                "this member coordinates the recovery"));
+    setObstacle(found != null ? found : describeProgress());
     if (found != null || state.isLeaving()) {
       probe = null;
     } else if (retries.isRoundDue()) {
-      continueProbe(probe != null ? probe : startProbe(evidence), evidence);
+      // Each request to the observers belongs to a round, so the first quorum of answers suffices.
+      continueProbe(
+          probe == null || observerReports.isRetryDue() ? startProbe(evidence) : probe, evidence);
     }
+  }
+
+  private RecoveryObstacle describeProgress() {
+    return requireNonNullElse(
+        observerReports.findQuorumObstacle(),
+        new RecoveryObstacle(
+            RecoveryObstacle.Kind.IN_PROGRESS, List.of(), "this member coordinates the recovery"));
   }
 
   private ProbeRound startProbe(Evidence evidence) {

@@ -29,6 +29,7 @@ public final class ObserverReports {
 
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
   private List<MemberName> awaitedObservers = List.of();
+  private int pendingRequestCount;
 
   public ObserverReports(Timers timers, OutsideWatermarks observers) {
     this.timers = timers;
@@ -51,7 +52,9 @@ public final class ObserverReports {
   private Consumer<OutsideWatermarks.Answers> startRequest(Runnable onQuorum) {
     long timeout = timers.getTiming().getObserverTimeout().toNanos();
     refetchTimer.start(timeout);
+    pendingRequestCount++;
     return answers -> {
+      pendingRequestCount--;
       answers.watermarks().forEach(this::addWatermark);
       awaitedObservers = answers.awaitedObservers();
       if (answers.hasQuorum()) {
@@ -115,13 +118,15 @@ public final class ObserverReports {
             .formatted(history.id()));
   }
 
-  /** Returns the wait for the observers if the last request had no quorum, and repeats that. */
+  /** Returns whether the last request has ended without a quorum, and its timeout has passed. */
+  boolean isRetryDue() {
+    return !awaitedObservers.isEmpty() && pendingRequestCount == 0 && !refetchTimer.isRunning();
+  }
+
+  /** Returns the wait for the observers if the last request had no quorum, or null. */
   @Nullable RecoveryObstacle findQuorumObstacle() {
     if (awaitedObservers.isEmpty()) {
       return null;
-    }
-    if (!refetchTimer.isRunning()) {
-      fetchWatermarks(() -> {});
     }
     return new RecoveryObstacle(
         RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS,

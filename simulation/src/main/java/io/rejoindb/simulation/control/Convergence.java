@@ -18,7 +18,8 @@ import java.util.List;
 
 /**
  * The liveness property: one leader serves a write and a read, and every seat, a witness's too, is
- * held by a proven voter. Each data member has applied all that preceded the leader's session.
+ * held by a proven voter that is not shutting down. Each data member has applied all that preceded
+ * the leader's session.
  */
 public final class Convergence {
   private static final long POLL_INTERVAL = 50 * MILLISECOND;
@@ -66,7 +67,10 @@ public final class Convergence {
 
   private boolean isHeldByProvenVoter(Seat seat, LogIndex requiredIndex) {
     CoreHost holder = group.checkers().generations().findHolder(seat);
-    if (!seat.isVoter() || holder == null || holder.isClosed()) {
+    if (!seat.isVoter()
+        || holder == null
+        || holder.isClosed()
+        || holder.getProcess().isStopping()) {
       return false;
     }
     ReplicaStatus status = holder.getStatus();

@@ -55,7 +55,7 @@ public final class GroupRebuilder {
       Member member = process.getMember();
       if (member.name().toString().equals(refusal.group("name"))) {
         process.crash(ExitCause.KILLED);
-        if (group.scheduler().isMember(member) && process == group.scheduler().getProcess(member)) {
+        if (process == group.scheduler().getProcess(member)) {
           group.scheduler().start(member, group.cluster().createVolume());
           group.scheduler().publishAddress(member);
         }

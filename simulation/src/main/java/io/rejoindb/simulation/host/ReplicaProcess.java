@@ -45,6 +45,7 @@ public final class ReplicaProcess {
   private long syncDelay;
   private long applyDelay;
   private double cpuWaitRatio;
+  private boolean stopping;
   private boolean exited;
 
   ReplicaProcess(
@@ -222,12 +223,18 @@ public final class ReplicaProcess {
 
   /** Announces the shutdown, and exits after {@code gracePeriod}. */
   public void stop(long gracePeriod) {
+    stopping = true;
     CoreHost core = getCore();
     if (core != null) {
       core.deliver(Replica::beginShutdown);
       cluster.notifyObservers(observer -> observer.onShutdownStarted(core, gracePeriod));
     }
     schedule(gracePeriod, () -> exit(ExitCause.STOPPED));
+  }
+
+  /** Returns whether {@link #stop} has scheduled the exit. */
+  public boolean isStopping() {
+    return stopping;
   }
 
   /** Ends the process now, at an arbitrary point of the storage requests that are under way. */

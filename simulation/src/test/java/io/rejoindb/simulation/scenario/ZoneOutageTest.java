@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.invariant.Checkers;
@@ -114,6 +115,27 @@ class ZoneOutageTest {
 
     assertThat(countRecoveries()).isEqualTo(recoveryCount);
     script.requireWrite();
+  }
+
+  /** A silent minority makes each request last for the timeout. */
+  @Test
+  void recoveryNeedsOnlyOneQuorumOfAnswersAfterAFailedRequest() {
+    script.createGroup("A");
+    script.getGroup().cluster().getWatermarks().setMinoritySilent(true);
+    script.setObserversReachable(false);
+    script.dropEntriesTo("BCDE"); // A gets the longest log, so no other member coordinates.
+    script.submitWrites();
+    script.settle();
+    script.cutPower("ABCDEW");
+    script.heal();
+    script.restart("ABCDEW");
+    script.requireObstacle("A", RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
+    long recoveryCount = countRecoveries();
+
+    script.setObserversReachable(true);
+    environment.loop().runFor(Timing.DEFAULT.getObserverTimeout().toNanos() + SECOND / 10);
+
+    assertThat(countRecoveries()).isEqualTo(recoveryCount + 1);
   }
 
   @Test
