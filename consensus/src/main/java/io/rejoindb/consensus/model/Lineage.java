@@ -65,6 +65,6 @@ public record Lineage(Term maxUnlistedTerm, List<RecoveryMark> recoveries) {
       return false;
     }
     int found = Collections.binarySearch(recoveries, recovery, INDEX_ORDER);
-    return found < 0 || !recoveries.get(found).equals(recovery);
+    return found < 0 || !recoveries.get(found).isSameAs(recovery);
   }
 }

@@ -17,4 +17,9 @@ public record RecoveryMark(LogPosition position, long generationHash) {
     }
     return new RecoveryMark(entry.position(), hash);
   }
+
+  /** Like {@code equals}, whose generated form is slow for nested records. Every pass calls it. */
+  boolean isSameAs(RecoveryMark other) {
+    return generationHash == other.generationHash && position.compareTo(other.position) == 0;
+  }
 }

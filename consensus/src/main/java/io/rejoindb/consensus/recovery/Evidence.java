@@ -323,15 +323,25 @@ final class Evidence {
    * or that a data member has retained from an earlier report.
    */
   Optional<WitnessPosition> findLaterWitnessPosition() {
-    return Stream.concat(
-            findLaterPosition(MemberKind.WITNESS).stream()
-                .map(other ->
-                    new WitnessPosition(other.name(), history.id(), other.report().lastPosition())),
-            all.stream().flatMap(other -> Stream.ofNullable(other.report().witnessPosition())))
-        .filter(reported ->
-            reported.historyId().equals(history.id())
-                && reported.position().isAfter(own.report().lastPosition()))
-        .max(Comparator.comparing(WitnessPosition::position));
+    WitnessPosition latestPosition =
+        findLaterPosition(MemberKind.WITNESS)
+            .map(other ->
+                new WitnessPosition(other.name(), history.id(), other.report().lastPosition()))
+            .orElse(null);
+    for (PeerTable.PeerReport other : all) {
+      WitnessPosition retained = other.report().witnessPosition();
+      if (retained != null
+          && retained.historyId().equals(history.id())
+          && retained
+              .position()
+              .isAfter(
+                  latestPosition == null
+                      ? own.report().lastPosition()
+                      : latestPosition.position())) {
+        latestPosition = retained;
+      }
+    }
+    return Optional.ofNullable(latestPosition);
   }
 
   /** Returns a data volume whose log is more up to date than the coordinator's. */

@@ -27,8 +27,11 @@ import io.rejoindb.store.state.OwnershipRows;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -186,11 +189,13 @@ final class RestoresAreExact {
       long limitMillis = point.getCompleteTime().toEpochMilli() - record.getMaxClockErrorMillis();
       site.records.forEach((group, other) -> {
         RestoredRows otherRows = restoredGroups.get(group);
+        // Most writes share their instance, and comparing the contents is slow.
+        Set<SlotOwnership> checked = Collections.newSetFromMap(new IdentityHashMap<>());
         other
             .streamAcknowledgements(limitMillis)
             .filter(write -> otherRows == null || !otherRows.hasLostWrite(write))
             .map(Acknowledgement::ownership)
-            .distinct()
+            .filter(checked::add)
             .forEach(served -> checkEpochs(point, served, restored));
       });
     }

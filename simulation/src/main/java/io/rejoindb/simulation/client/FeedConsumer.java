@@ -29,7 +29,7 @@ import io.rejoindb.resp.feed.ChangeBatch;
 import io.rejoindb.resp.feed.ChangeBatchCodec;
 import io.rejoindb.resp.feed.RecordMirror;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  * its cursor is refused. Its mirror must equal the store at each position that both have stopped
  * at.
  */
-final class FeedConsumer implements Observer {
+final class FeedConsumer implements PassObserver {
   static final String INVARIANT = "FeedReproducesTheStore";
   private static final long REPLY_TIMEOUT = 2 * SECOND;
   private static final long CATCH_UP_TIMEOUT = 60 * SECOND;

@@ -24,6 +24,8 @@ public final class Scheduler {
   private final Cluster cluster;
   private final List<Member> members = new ArrayList<>();
   private final Map<Member, ReplicaProcess> latestProcesses = new HashMap<>();
+  private final List<Member> initialMembers;
+  private List<MemberName> addedNames = List.of();
 
   public Scheduler(Cluster cluster, int dataMemberCount, int witnessCount) {
     this.cluster = cluster;
@@ -33,12 +35,8 @@ public final class Scheduler {
       members.add(
           new Member(new MemberName(name), witness ? MemberKind.WITNESS : MemberKind.DATA, i));
     }
-    List<Member> initialMembers = List.copyOf(members);
-    cluster.setAddedMembers(() ->
-        members.stream()
-            .filter(member -> !initialMembers.contains(member))
-            .map(Member::name)
-            .toList());
+    initialMembers = List.copyOf(members);
+    cluster.setAddedMembers(() -> addedNames);
   }
 
   /** Starts every member on an empty volume. */
@@ -65,6 +63,8 @@ public final class Scheduler {
   /** Gives a seat to {@code member}, which has been started before. */
   public void assignSeat(Member member) {
     members.set(member.seatIndex(), member);
+    addedNames =
+        members.stream().filter(each -> !initialMembers.contains(each)).map(Member::name).toList();
   }
 
   /** Returns the member's latest process, which may have exited. */

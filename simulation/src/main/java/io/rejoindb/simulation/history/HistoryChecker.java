@@ -14,7 +14,7 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.host.WritePayloads;
 import io.rejoindb.simulation.kernel.EventLoop;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * which they execute writes, and the model runs those that commit in that order. A wrong report can
  * fail a run, but cannot hide a wrong reply.
  */
-public final class HistoryChecker implements Observer, ServingHosts.Listener {
+public final class HistoryChecker implements PassObserver, ServingHosts.Listener {
   private final Cluster cluster;
   private final EventLoop loop;
   private final GroupId group;

@@ -32,6 +32,7 @@ public final class Cluster {
   private final SimulatedNetwork network;
   private final WatermarkRegistry watermarks = new WatermarkRegistry();
   private final List<Observer> observers = new ArrayList<>();
+  private final List<PassObserver> passObservers = new ArrayList<>();
   private final List<ReplicaProcess> processes = new ArrayList<>();
   private final Set<MemberName> membersWithOutdatedFile = new HashSet<>();
   private LeaderCounter leaderCounter = LeaderCounter.NONE;
@@ -98,6 +99,9 @@ public final class Cluster {
   /** Observers are notified in the order in which they were added. */
   public void addObserver(Observer observer) {
     observers.add(observer);
+    if (observer instanceof PassObserver passObserver) {
+      passObservers.add(passObserver);
+    }
   }
 
   public SimulatedVolume createVolume() {
@@ -199,6 +203,10 @@ public final class Cluster {
     for (Observer observer : observers) {
       notification.accept(observer);
     }
+  }
+
+  List<PassObserver> getPassObservers() {
+    return passObservers;
   }
 
   void removeProcess(ReplicaProcess process) {

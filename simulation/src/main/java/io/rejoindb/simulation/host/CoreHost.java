@@ -190,7 +190,9 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void deliverMessage(Peer sender, Envelope envelope) {
     deliver(core -> {
-      cluster.notifyObservers(observer -> observer.onMessageReceived(this, sender, envelope));
+      for (PassObserver observer : cluster.getPassObservers()) {
+        observer.onMessageReceived(this, sender, envelope);
+      }
       core.onMessage(sender, envelope);
     });
   }
@@ -225,7 +227,9 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private void reportAgreedTime() {
     AgreedTime time = session == null ? null : findAgreedTime();
     if (time != null) {
-      cluster.notifyObservers(observer -> observer.onTimeRead(this, time));
+      for (PassObserver observer : cluster.getPassObservers()) {
+        observer.onTimeRead(this, time);
+      }
     }
   }
 
@@ -254,7 +258,9 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public void send(Peer peer, Envelope envelope) {
     environment.trace().recordMessage(this, () -> MessageFormatter.format(cluster, peer, envelope));
-    cluster.notifyObservers(observer -> observer.onMessageSent(this, peer, envelope));
+    for (PassObserver observer : cluster.getPassObservers()) {
+      observer.onMessageSent(this, peer, envelope);
+    }
     endpoint.send(peer, cluster.getSettings().encodesMessages() ? reencode(envelope) : envelope);
   }
 

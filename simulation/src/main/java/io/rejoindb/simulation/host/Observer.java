@@ -1,14 +1,11 @@
 package io.rejoindb.simulation.host;
 
-import io.rejoindb.consensus.message.Envelope;
-import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Membership;
-import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.List;
@@ -33,11 +30,6 @@ public interface Observer {
   /** The core is about to be constructed. */
   default void onCoreStarted(CoreHost core) {}
 
-  default void onMessageSent(CoreHost core, Peer recipient, Envelope envelope) {}
-
-  /** The core is about to handle {@code envelope}. */
-  default void onMessageReceived(CoreHost core, Peer sender, Envelope envelope) {}
-
   default void onReplicaEvent(CoreHost core, ReplicaEvent event) {}
 
   default void onServingStarted(CoreHost core, ServingSession session) {}
@@ -52,9 +44,6 @@ public interface Observer {
 
   /** The core's process exits after {@code gracePeriod}. */
   default void onShutdownStarted(CoreHost core, long gracePeriod) {}
-
-  /** A request that the serving core executed now would use {@code time}. */
-  default void onTimeRead(CoreHost core, AgreedTime time) {}
 
   /** {@code state} is durable on the core's own volume. */
   default void onStateDurable(CoreHost core, DurableState state) {}

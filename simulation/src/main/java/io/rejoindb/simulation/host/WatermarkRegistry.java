@@ -18,6 +18,9 @@ public final class WatermarkRegistry {
 
   private final WatermarkTable watermarks = new WatermarkTable();
 
+  /** The contents of the table, which every pass of a core reads. */
+  private List<Watermark> currentWatermarks = List.of();
+
   private boolean reachable = true;
   private boolean isMinoritySilent;
 
@@ -59,9 +62,10 @@ public final class WatermarkRegistry {
 
   public void recordWatermark(Watermark watermark) {
     watermarks.raiseAll(List.of(new GroupWatermark(GROUP, watermark)));
+    currentWatermarks = watermarks.listWatermarks(GROUP);
   }
 
   public List<Watermark> listWatermarks() {
-    return watermarks.listWatermarks(GROUP);
+    return currentWatermarks;
   }
 }

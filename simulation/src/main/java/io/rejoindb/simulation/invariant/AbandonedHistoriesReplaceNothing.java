@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.kernel.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +20,7 @@ import java.util.Set;
  * A member sets its data aside only on the report of a process that has itself accepted {@code
  * force-recover}, or of a history that a majority of the data members has stored.
  */
-public final class AbandonedHistoriesReplaceNothing implements Observer {
+public final class AbandonedHistoriesReplaceNothing implements PassObserver {
   private final int dataSeatCount;
   private final Set<Peer> forcingProcesses = new HashSet<>();
   private final Map<HistoryId, Set<MemberName>> holders = new HashMap<>();

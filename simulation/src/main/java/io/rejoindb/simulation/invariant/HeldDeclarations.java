@@ -10,7 +10,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,7 +22,7 @@ import java.util.Set;
  * one. Messages decide that, not the core's own table, so a core that keeps a declaration too long
  * is not excused.
  */
-final class HeldDeclarations implements Observer {
+final class HeldDeclarations implements PassObserver {
   private record Declaration(Peer holder, MemberName name) {}
 
   private final Set<Declaration> declarations = new HashSet<>();

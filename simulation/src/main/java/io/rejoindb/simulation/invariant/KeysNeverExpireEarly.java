@@ -4,12 +4,12 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.host.ProcessClocks;
 import io.rejoindb.simulation.kernel.Violation;
 
 /** The correct time is between the two bounds of every serving leader's agreed time. */
-public final class KeysNeverExpireEarly implements Observer {
+public final class KeysNeverExpireEarly implements PassObserver {
   /** A leader may use its own clock if that is behind by less than this, and than a round trip. */
   private static final long OWN_CLOCK_TOLERANCE_MILLIS = 50;
 

@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.kernel.Violation;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * its own storage has seen as a voter, and that a committed membership names. A standby is a data
  * member that has stored such a generation as a voter.
  */
-public final class OnlyProvenReplicasCount implements Observer, CommittedLog.Listener {
+public final class OnlyProvenReplicasCount implements PassObserver, CommittedLog.Listener {
   private final Generations generations;
   private final Set<GenerationId> committedIds = new HashSet<>();
 

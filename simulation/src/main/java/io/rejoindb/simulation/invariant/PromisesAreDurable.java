@@ -7,11 +7,11 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.kernel.Violation;
 
 /** Rule 1: a vote, a promise or an acknowledgement leaves a process only after its fsync. */
-public final class PromisesAreDurable implements Observer {
+public final class PromisesAreDurable implements PassObserver {
   @Override
   public void onMessageSent(CoreHost core, Peer recipient, Envelope envelope) {
     if (core.getIdentity().volumeUse() == VolumeUse.OWN && !isDurable(core, envelope)) {

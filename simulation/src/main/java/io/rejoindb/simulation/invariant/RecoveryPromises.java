@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.Map;
 /**
  * Which cores each recovery prepared. Coordinators that do not hear each other can share a term.
  */
-final class RecoveryPromises implements Observer {
+final class RecoveryPromises implements PassObserver {
   private record Recovery(Peer coordinator, Term term) {}
 
   private final Map<Recovery, Map<Peer, Report>> reports = new HashMap<>();

@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.Observer;
+import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.Violation;
 
@@ -85,7 +85,7 @@ final class ClockScenarios {
     }
   }
 
-  private static final class AgreedTimeIsAccurate implements Observer {
+  private static final class AgreedTimeIsAccurate implements PassObserver {
     @Override
     public void onTimeRead(CoreHost core, AgreedTime time) {
       long correctTime = core.getProcess().getClocks().getCorrectUnixTime();
