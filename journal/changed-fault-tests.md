@@ -578,3 +578,6 @@ It now keeps one listener, and asserts the same. `PortRange` no longer listens t
 | --- | --- | --- |
 | `Convergence` | A voter that is shutting down does not count ([seed 33092933](simulation-findings.md#three-seeds-that-did-not-converge)). | Stricter: the group must also converge after that exit. |
 | `GroupRebuilder` | A retired name that a refusal names restarts on an empty volume, like any other (seed 33104211). | As strict: it does what the refusal says, and only then. |
+| `Operator` | After a refused `force-recover`, it chooses a history only if a member also reports `DIVERGED`, for which `status` gives that advice. Seed 31067024 of 9bc034e9 had that report, and converges with this rule. | Restores the weaker check above: a seed fails again if `status` names no conflict of histories. |
+| `RestoresAreExact` | It skips an ownership that it has checked by identity, instead of equality. | As strict: it checks the same or more. |
+| Eight mutation tests | They share `SeededMutationTest`. | As strict: the same mutants, seed counts and invariants. |

@@ -344,6 +344,21 @@ and the next lasts until its timeout, several can start their Prepare within a m
 **33092933, the convergence check.** A group counted as converged while two voters were still shutting down. Their exit came before the ballot that syncs a forced history at the observers,
 so the group rightly waited for a repeated `force-recover`, and the operator no longer acted. A voter that is shutting down no longer counts. `OperatorTest` has both cases.
 
+## The cost of a seed
+
+A profile of the default mix is flat: the largest own method takes 3%, and the production cores take 38% in all. So no change gives a factor.
+The variants below ran the same 1,987 seeds, after 500 to warm up, at the same time and with four threads each. That was one run, on an overloaded VM with 32 vCPUs of a 2.8 GHz Xeon, so only the ratios count.
+
+| Variant | CPU time a seed | |
+| --- | --- | --- |
+| Before | 230 ms | |
+| `-XX:+UseTransparentHugePages`, where the kernel's mode is `madvise` | 199 ms | Kept |
+| Also: messages and clock readings go only to the observers that use them, and five hot spots lose a stream or a deep comparison | 186 ms | Kept |
+| Also: higher limits for inlining, and wider type profiles | 200 ms | Rejected |
+
+The serial collector without compact headers gained nothing in a second run. Graal as the JIT compiler was half as far after two minutes of warm-up, and was stopped.
+Every variant had the same verdict, event count, simulated time and last random draw in every seed. Seeds 0 to 69 also have the same trace of messages before and after.
+
 ## Long runs
 
 | Build | Seeds | Failed |

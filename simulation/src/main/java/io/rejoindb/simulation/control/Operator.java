@@ -222,13 +222,18 @@ public final class Operator {
     }
     // Members must leave an ancestor by themselves if a majority holds its successor.
     History successor = history.isSuccessorOf(best) ? history : best;
-    if (!(isAskedToChooseHistory || reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY))
-        || isHeldByMajority(successor)) {
+    if (!isAdvisedToChooseHistory() || isHeldByMajority(successor)) {
       return false;
     }
     return committedLog.hasServed(successor.id())
         ? (faultBound.isExceeded() || lacksMajority(successor)) && !history.equals(best)
         : history.equals(successor) && hasAncestorLog(successor);
+  }
+
+  /** Returns whether {@code status} gives that advice. A refused command alone is not enough. */
+  private boolean isAdvisedToChooseHistory() {
+    return reportsObstacle(RecoveryObstacle.Kind.OTHER_HISTORY)
+        || (isAskedToChooseHistory && reportsObstacle(RecoveryObstacle.Kind.DIVERGED));
   }
 
   private boolean isHeldByMajority(History history) {

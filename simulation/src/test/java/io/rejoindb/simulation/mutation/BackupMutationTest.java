@@ -1,18 +1,15 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the simulator notices a wrong backup, archive or restore. */
-class BackupMutationTest {
+class BackupMutationTest extends SeededMutationTest {
   private static final int MAX_SEED_COUNT = 1_000;
 
-  @TempDir Path classDirectory;
+  BackupMutationTest() {
+    super(MutantRunner.BACKUPS, MAX_SEED_COUNT);
+  }
 
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -37,14 +34,6 @@ class BackupMutationTest {
       String replacement,
       String invariantPattern)
       throws Exception {
-    Patch patch = new Patch(className, original, replacement);
-    var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
-
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT,
-                seed -> runner.apply(MutantRunner.BACKUPS, seed).matches(invariantPattern)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariantPattern);
   }
 }

@@ -1,12 +1,6 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,19 +8,17 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Shows that blocked clients pass their seeds, and that each of their mechanisms is needed for
  * that.
  */
-class BlockingMutationTest {
+class BlockingMutationTest extends SeededMutationTest {
   private static final int PASSING_SEED_COUNT = 30;
   private static final int MAX_SEED_COUNT = 200;
 
-  @TempDir Path classDirectory;
+  BlockingMutationTest() {
+    super(MutantRunner.BLOCKING, MAX_SEED_COUNT);
+  }
 
   @Test
   void seedsBreakNoInvariant() {
-    assertThat(
-            LongStream.range(0, PASSING_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.BLOCKING, seed)))
-        .containsOnly("");
+    assertSeedsPass(PASSING_SEED_COUNT);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -43,14 +35,6 @@ class BlockingMutationTest {
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement, String invariant)
       throws Exception {
-    var runner =
-        MutantLoader.loadRunner(
-            List.of(new Patch(className, original, replacement)), classDirectory);
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT,
-                seed -> runner.apply(MutantRunner.BLOCKING, seed).equals(invariant)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariant);
   }
 }

@@ -1,28 +1,20 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs pub/sub through gateways while slots move, and shows that each mechanism is needed. */
-class ChannelMutationTest {
+class ChannelMutationTest extends SeededMutationTest {
   private static final int MAX_SEED_COUNT = 300;
 
-  @TempDir Path classDirectory;
+  ChannelMutationTest() {
+    super(MutantRunner.CHANNELS, MAX_SEED_COUNT);
+  }
 
   @Test
   void seedsBreakNoInvariant() {
-    assertThat(
-            LongStream.range(0, 30)
-                .parallel()
-                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.CHANNELS, seed)))
-        .containsOnly("");
+    assertSeedsPass(30);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -37,15 +29,6 @@ class ChannelMutationTest {
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement, String invariant)
       throws Exception {
-    var runner =
-        MutantLoader.loadRunner(
-            List.of(new Patch(className, original, replacement)), classDirectory);
-
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT,
-                seed -> runner.apply(MutantRunner.CHANNELS, seed).equals(invariant)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariant);
   }
 }

@@ -1,12 +1,6 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,18 +8,16 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Runs lists, sets and sorted sets under faults, and shows that the simulator notices defects in
  * them.
  */
-class CollectionMutationTest {
+class CollectionMutationTest extends SeededMutationTest {
   private static final int MAX_SEED_COUNT = 400;
 
-  @TempDir Path classDirectory;
+  CollectionMutationTest() {
+    super(MutantRunner.COLLECTIONS, MAX_SEED_COUNT);
+  }
 
   @Test
   void seedsBreakNoInvariant() {
-    assertThat(
-            LongStream.range(0, 40)
-                .parallel()
-                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.COLLECTIONS, seed)))
-        .containsOnly("");
+    assertSeedsPass(40);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -40,15 +32,6 @@ class CollectionMutationTest {
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement, String invariant)
       throws Exception {
-    var runner =
-        MutantLoader.loadRunner(
-            List.of(new Patch(className, original, replacement)), classDirectory);
-
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT,
-                seed -> runner.apply(MutantRunner.COLLECTIONS, seed).equals(invariant)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariant);
   }
 }

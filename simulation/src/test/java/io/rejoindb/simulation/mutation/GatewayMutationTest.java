@@ -1,30 +1,21 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the gateway passes its seeds, and that each of its mechanisms is needed for that. */
-class GatewayMutationTest {
+class GatewayMutationTest extends SeededMutationTest {
   private static final int PASSING_SEED_COUNT = 100;
   private static final int MAX_SEED_COUNT = 500;
 
-  @TempDir Path classDirectory;
+  GatewayMutationTest() {
+    super(MutantRunner.GATEWAY, MAX_SEED_COUNT);
+  }
 
   @Test
   void unchangedGatewayPasses() {
-    assertThat(
-            LongStream.range(0, PASSING_SEED_COUNT)
-                .parallel()
-                .filter(seed -> !new MutantRunner().apply(MutantRunner.GATEWAY, seed).isEmpty()))
-        .as("the failed seeds")
-        .isEmpty();
+    assertSeedsPass(PASSING_SEED_COUNT);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -50,13 +41,6 @@ class GatewayMutationTest {
   void mutantGivesAWrongAnswer(
       String description, String className, String original, String replacement, String invariant)
       throws Exception {
-    Patch patch = new Patch(className, original, replacement);
-    var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
-
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT, seed -> runner.apply(MutantRunner.GATEWAY, seed).equals(invariant)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariant);
   }
 }

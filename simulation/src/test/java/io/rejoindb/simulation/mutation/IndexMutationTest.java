@@ -1,31 +1,23 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Shows that the indexes pass their seeds, and that each of their mechanisms is needed for that.
  */
-class IndexMutationTest {
+class IndexMutationTest extends SeededMutationTest {
   private static final int PASSING_SEED_COUNT = 20;
   private static final int MAX_SEED_COUNT = 200;
 
-  @TempDir Path classDirectory;
+  IndexMutationTest() {
+    super(MutantRunner.INDEXES, MAX_SEED_COUNT);
+  }
 
   @Test
   void seedsBreakNoInvariant() {
-    assertThat(
-            LongStream.range(0, PASSING_SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.INDEXES, seed)))
-        .containsOnly("");
+    assertSeedsPass(PASSING_SEED_COUNT);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -43,15 +35,6 @@ class IndexMutationTest {
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement, String invariants)
       throws Exception {
-    var runner =
-        MutantLoader.loadRunner(
-            List.of(new Patch(className, original, replacement)), classDirectory);
-
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT,
-                seed -> runner.apply(MutantRunner.INDEXES, seed).matches(invariants)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariants);
   }
 }

@@ -1,28 +1,20 @@
 package io.rejoindb.simulation.mutation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs a partitioned index while slots move, and shows that each mechanism is needed. */
-class LookupMutationTest {
+class LookupMutationTest extends SeededMutationTest {
   private static final int MAX_SEED_COUNT = 300;
 
-  @TempDir Path classDirectory;
+  LookupMutationTest() {
+    super(MutantRunner.LOOKUPS, MAX_SEED_COUNT);
+  }
 
   @Test
   void seedsBreakNoInvariant() {
-    assertThat(
-            LongStream.range(0, 15)
-                .parallel()
-                .mapToObj(seed -> new MutantRunner().apply(MutantRunner.LOOKUPS, seed)))
-        .containsOnly("");
+    assertSeedsPass(15);
   }
 
   @ParameterizedTest(name = "{0}")
@@ -44,14 +36,6 @@ class LookupMutationTest {
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement, String invariant)
       throws Exception {
-    var runner =
-        MutantLoader.loadRunner(
-            List.of(new Patch(className, original, replacement)), classDirectory);
-
-    assertThat(
-            SeedSearch.hasMatch(
-                MAX_SEED_COUNT, seed -> runner.apply(MutantRunner.LOOKUPS, seed).equals(invariant)))
-        .as(description)
-        .isTrue();
+    assertMutantFails(description, new Patch(className, original, replacement), invariant);
   }
 }
