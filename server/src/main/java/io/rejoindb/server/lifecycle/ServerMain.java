@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /** Runs a replica or witness as the only job of this JVM. */
 public final class ServerMain {
   /**
-   * Bounds a shutdown that blocks, for example on a hanging disk. Waiting for clients does not
-   * count.
+   * Bounds a shutdown that blocks, for example on a hanging disk, or on a store lease that a failed
+   * task still holds. Waiting for clients does not count.
    */
   private static final long STOP_TIMEOUT_SECONDS = 10;
 
@@ -38,6 +38,7 @@ public final class ServerMain {
     CompletableFuture<ExitCode> exitCode = new CompletableFuture<>();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> process.reportFailure(failure));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(process, exitCode), "stop"));
+    watchShutdown(process, 0);
     try {
       exitCode.complete(process.run());
     } catch (InterruptedException | RuntimeException | Error failure) {
@@ -76,12 +77,30 @@ public final class ServerMain {
   /** Halts the JVM, because after a signal it would exit with 128 plus the signal's number. */
   private static void stopProcess(ServerProcess process, CompletableFuture<ExitCode> exitCode) {
     process.requestStop("received a termination signal");
-    long blockedSeconds = 0;
-    while (!exitCode.isDone() && blockedSeconds < STOP_TIMEOUT_SECONDS) {
-      exitCode.copy().completeOnTimeout(ExitCode.VOLUME_FAILED, 1, TimeUnit.SECONDS).join();
-      blockedSeconds += process.isDrainingClients() ? 0 : 1;
-    }
-    exitCode.complete(ExitCode.VOLUME_FAILED);
     Runtime.getRuntime().halt(exitCode.join().getValue());
+  }
+
+  /**
+   * Polls on the JDK's timer thread from the start, because an exit may be due to a thread that
+   * could not be created.
+   */
+  private static void watchShutdown(ServerProcess process, long blockedSeconds) {
+    Signal.Exit exit = process.findDueExit();
+    if (exit != null && blockedSeconds == STOP_TIMEOUT_SECONDS) {
+      haltBlockedProcess(process, exit);
+    }
+    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run)
+        .execute(() -> watchShutdown(process, blockedSeconds + (exit == null ? 0 : 1)));
+  }
+
+  private static void haltBlockedProcess(ServerProcess process, Signal.Exit exit) {
+    ExitCode code = exit.code() == ExitCode.STOPPED ? ExitCode.VOLUME_FAILED : exit.code();
+    try {
+      process.logBlockedExit(code, exit.detail());
+    } catch (InterruptedException _) {
+      // The line may be missing.
+    } finally {
+      Runtime.getRuntime().halt(code.getValue());
+    }
   }
 }

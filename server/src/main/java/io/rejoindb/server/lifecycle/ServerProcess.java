@@ -22,7 +22,7 @@ public final class ServerProcess {
   private final Consumer<String> output;
   private final Signals signals = new Signals();
   private final EventLog eventLog;
-  private @Nullable Node latestNode;
+  private volatile @Nullable Node latestNode;
 
   /** Creates a process that writes its log lines to {@code output}. */
   public ServerProcess(ServerOptions options, Consumer<String> output) {
@@ -40,7 +40,7 @@ public final class ServerProcess {
   public ExitCode run() throws InterruptedException {
     try {
       Signal.Exit exit = runWhenInputsAreUsable();
-      logEvent(getEvent(exit.code()), "exit code " + exit.code().getValue() + ": " + exit.detail());
+      logExit(exit.code(), exit.detail());
       return exit.code();
     } catch (ConfigException invalid) {
       output.accept("rejoindb: " + invalid.getMessage());
@@ -57,9 +57,22 @@ public final class ServerProcess {
     signals.raiseExit(ExitCode.STOPPED, cause);
   }
 
-  /** Returns whether a stop is waiting for clients, which has its own timeout. Thread-safe. */
-  public boolean isDrainingClients() {
-    return signals.isDrainingClients();
+  /**
+   * Returns why {@link #run} must return. Returns null if it need not, or while it waits for
+   * clients, which has its own timeout. Thread-safe.
+   */
+  Signal.@Nullable Exit findDueExit() {
+    return signals.isDrainingClients() ? null : signals.findExit();
+  }
+
+  /** Writes the last log line in place of a {@link #run} that does not return. Thread-safe. */
+  void logBlockedExit(ExitCode code, String detail) throws InterruptedException {
+    try {
+      logExit(code, "the shutdown is blocked; its cause: " + detail);
+    } catch (OutOfMemoryError threadCreationFailure) {
+      output.accept("rejoindb: " + detail);
+    }
+    eventLog.close(LOG_CLOSE_TIMEOUT);
   }
 
   /** Makes {@link #run} return because of an unexpected exception. Any thread may call it. */
@@ -88,6 +101,10 @@ public final class ServerProcess {
         return exit;
       }
     }
+  }
+
+  private void logExit(ExitCode code, String detail) {
+    logEvent(getEvent(code), "exit code " + code.getValue() + ": " + detail);
   }
 
   private void logEvent(LifecycleEvent event, String detail) {

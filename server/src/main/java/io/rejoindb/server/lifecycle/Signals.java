@@ -39,6 +39,10 @@ final class Signals {
     raiseExit(ExitCode.INTERNAL_ERROR, stackTrace.toString());
   }
 
+  synchronized Signal.@Nullable Exit findExit() {
+    return pending instanceof Signal.Exit exit ? exit : null;
+  }
+
   /** Returns the pending signal, or null if there is none within {@code timeout}. */
   synchronized @Nullable Signal awaitSignal(Duration timeout) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
