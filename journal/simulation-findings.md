@@ -374,3 +374,5 @@ Every variant had the same verdict, event count, simulated time and last random 
 | Commit 9bc034e9 | 93,376 | 3: a needless close, and two [gaps of the checker and the operator](changed-fault-tests.md), since fixed |
 | Commit a596a7d0 | 219,997 | 1: a gap of the checker, since fixed |
 | Commit 3f2ee69b | 201,580 | 3: a [slow recovery and two gaps of the simulator](#three-seeds-that-did-not-converge), since fixed |
+| Commit 6c1150a0, seeds from 40,000,000 | 20,545 | 0 |
+| The changes of 6abe2332 on that commit, seeds from 42,000,000 | 28,851 | 0 |
