@@ -66,7 +66,31 @@ The first rule for returning machines also held back a replacement on an empty v
 
 **New names are chosen instead.** Any rule in the leader must tell a returning machine from a scheduler's new process beside a zombie, and the two send the same messages. Only the scheduler knows which it meant, and a name records that in the log.
 The [controller](controller.md) and the runbook therefore keep a name only if its machine cannot start it again. The scenario `RETURN_REPLACED_MACHINE` passes with a new name and ends in an eviction with the old one,
-and `ControllerTest` boots the old units on real processes. A same-name replacement by hand is still evicted: `ControllerSimulationTest` has that as an expected failure.
+and `ControllerTest` boots the old units on real processes. A same-name replacement by hand was still evicted.
 
 A later attempt applied the withdrawn rule only to a volume that shares no generation with the holder's, since the duplicates of `DuplicateProcessTest` are clones and a replacement starts empty. The expected failure then passed.
 It was dropped on reading that a volume forgets its earlier generations at each admission, so that two clones soon share none either. The rule needs an id of the volume's origin in every report.
+
+### Join positions
+
+The claim that both cases send the same messages was wrong for a replacement that started empty: the returning volume is the older of the two. So each volume now [stores when it joined](../docs/protocol.md#replaced-volumes).
+
+| Option | Verdict |
+| --- | --- |
+| A random id of the origin, in some bits of each generation | Needs no new field, but has no order. If the old machine got the seat during a restart of the replacement, it would keep it. |
+| The position of the volume's first admission | A clone from before that write would count as a later volume, and a volume of release 0.2.0 as a new one. |
+| **The leader's log position when the empty volume takes its history** | Chosen. It is part of the write that saves the history, so no copy lacks it. It needs format 6, since release 0.2.0 cannot read the field. |
+| The older volume exits at once | A scheduler may start it on purpose, and kill the holder later. The seat would then have no process, and systemd does not restart exit code 5. |
+| It waits for ever | A process that was never admitted keeps a damaged member damaged. |
+| **It waits for the absence timeout** | Chosen, with the new message `Dismissal`. |
+| It takes the seat when the holder is silent for an election timeout | Any pause of the replacement in those 5 minutes would evict it. |
+
+**Safety.** The rule removes candidates from the leader's choice of a newcomer, which is the same as delaying their messages. A dismissal stops a process that is not admitted, which is the same as a crash.
+Neither changes a quorum, a vote or a recovery, and a wrong join position can only choose the wrong one of two running processes.
+
+**Cost.** If a replacement's machine dies silently, and the scheduler starts the old volume at another address, that waits until the seat is `ABSENT`: 5 minutes while the group has a spare voter, and 3 s otherwise.
+
+**What no rule can tell** from a new process beside a zombie: a machine that returns erased, and one whose replacement started on a copy of its volume. A replacement that is cut off until it is `ABSENT` looks dead.
+The controller therefore still chooses new names, and its mutant now needs `RETURN_REPLACED_MACHINE_ERASED`.
+
+`ReturningMachineScenarios` has six scenarios, and `MutationTest` five mutants. `RejoinTest` boots the old replica and the old witness on real processes.

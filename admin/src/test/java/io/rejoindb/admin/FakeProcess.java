@@ -18,6 +18,7 @@ import io.rejoindb.config.ballot.GroupReport;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
@@ -133,7 +134,9 @@ public final class FakeProcess {
         false,
         null,
         null,
-        null);
+        null,
+        LogPosition.ZERO,
+        GroupFormat.LATEST);
   }
 
   private static GenerationId createGenerationId() {

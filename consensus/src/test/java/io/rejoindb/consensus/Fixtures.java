@@ -2,6 +2,7 @@ package io.rejoindb.consensus;
 
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -93,7 +94,9 @@ public final class Fixtures {
         false,
         null,
         null,
-        null);
+        null,
+        LogPosition.ZERO,
+        GroupFormat.LATEST);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

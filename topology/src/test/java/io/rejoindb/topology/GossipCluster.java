@@ -21,6 +21,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LeaderHint;
@@ -232,7 +233,9 @@ final class GossipCluster implements AutoCloseable {
               false,
               null,
               null,
-              null);
+              null,
+              LogPosition.ZERO,
+              GroupFormat.LATEST);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.client.Commands;
 import io.rejoindb.consensus.model.MemberName;
@@ -90,6 +91,39 @@ class RejoinTest {
       assertThat(process.findTreatment()).contains(Treatment.REFUSED);
       assertThat(FileDigests.computeDigests(volume)).isEqualTo(digests).hasSizeGreaterThan(3);
     }
+    load.verify();
+  }
+
+  @ParameterizedTest(name = "the witness: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplacedVolumeRejoinsOnlyAfterItsReplacementHasEnded(boolean isWitness) throws Exception {
+    LocalCluster cluster =
+        clusters.start(
+            clusters.create(
+                Clusters.createLayout(1, 1), 0, Map.of("timing.absence_timeout", "5s")));
+    BackgroundLoad load = clusters.startLoad(cluster);
+    MemberName member =
+        isWitness ? cluster.getLayout().getAllProcesses().getLast() : cluster.waitForLeader(GROUP);
+    ServerProcess lost = cluster.getProcess(member);
+    lost.kill();
+    cluster.getVolumes().attachVolume(member, cluster.getVolumes().createEmptyVolume(member));
+    cluster.getAddresses().moveToSpareAddress(member);
+    cluster.getAddresses().publishAddresses(List.of(member));
+    ServerProcess replacement = cluster.start(member);
+    replacement.waitForEvent("PROVEN", TIMEOUT);
+    cluster.waitUntilHealthy();
+
+    ServerProcess returned = cluster.startAt(member, lost.getAddress(), lost.getVolume());
+    returned.expectExit();
+    Conditions.waitUntil(
+        "one process to exit", () -> !returned.isAlive() || !replacement.isAlive());
+
+    assertThat(replacement.isAlive()).isTrue();
+    assertThat(returned.waitForExit(TIMEOUT)).isEqualTo(ServerProcess.EXIT_SUPERSEDED);
+    assertThat(returned.hasLoggedEvent("ADMITTED")).isFalse();
+
+    replacement.kill();
+    cluster.startAt(member, lost.getAddress(), lost.getVolume()).waitForEvent("PROVEN", TIMEOUT);
     load.verify();
   }
 

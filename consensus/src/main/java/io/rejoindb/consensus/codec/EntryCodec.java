@@ -69,7 +69,7 @@ public final class EntryCodec {
     };
   }
 
-  private static void writeSeat(Encoder out, Seat seat) {
+  static void writeSeat(Encoder out, Seat seat) {
     writeName(out, seat.name());
     out.writeEnum(seat.kind());
     out.writeEnum(seat.role());
@@ -79,7 +79,7 @@ public final class EntryCodec {
     out.writeNullable(seat.address(), ValueCodec::writeAddress);
   }
 
-  private static Seat readSeat(Decoder in) {
+  static Seat readSeat(Decoder in) {
     return new Seat(
         readName(in),
         in.readEnum(MemberKind.values()),

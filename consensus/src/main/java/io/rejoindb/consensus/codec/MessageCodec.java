@@ -22,6 +22,7 @@ import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.message.Message.Announcement;
 import io.rejoindb.consensus.message.Message.Append;
 import io.rejoindb.consensus.message.Message.AppendResponse;
+import io.rejoindb.consensus.message.Message.Dismissal;
 import io.rejoindb.consensus.message.Message.LogOffer;
 import io.rejoindb.consensus.message.Message.LogRequest;
 import io.rejoindb.consensus.message.Message.LogResponse;
@@ -62,7 +63,8 @@ public final class MessageCodec {
     PONG,
     LOG_REQUEST,
     LOG_RESPONSE,
-    LOG_OFFER
+    LOG_OFFER,
+    DISMISSAL
   }
 
   private static final Type[] TYPES = Type.values();
@@ -89,7 +91,7 @@ public final class MessageCodec {
           LogRequest _,
           LogResponse _ ->
           PeerProtocol.V3;
-      case LogOffer _ -> PeerProtocol.V4;
+      case LogOffer _, Dismissal _ -> PeerProtocol.V4;
     };
   }
 
@@ -181,6 +183,10 @@ public final class MessageCodec {
         out.writeBoolean(supersession.committed());
         writePosition(out, supersession.lastPosition());
       }
+      case Dismissal dismissal -> {
+        out.writeEnum(Type.DISMISSAL);
+        EntryCodec.writeSeat(out, dismissal.seat());
+      }
       case VoteRequest request -> {
         out.writeEnum(Type.VOTE_REQUEST);
         out.writeBoolean(request.preVote());
@@ -265,6 +271,7 @@ public final class MessageCodec {
           new Announcement(in.readLong(), in.readLong(), readReport(in), readUptime(in));
       case SUPERSESSION ->
           new Supersession(readMembershipEntry(in), in.readBoolean(), readPosition(in));
+      case DISMISSAL -> new Dismissal(EntryCodec.readSeat(in));
       case VOTE_REQUEST -> new VoteRequest(in.readBoolean(), readTerm(in), readPosition(in));
       case VOTE_RESPONSE -> new VoteResponse(in.readBoolean(), readTerm(in), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow();

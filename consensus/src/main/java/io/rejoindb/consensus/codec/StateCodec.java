@@ -24,8 +24,10 @@ import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.Divergence;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Lineage;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.LossDeclaration;
 import io.rejoindb.consensus.model.MemberKind;
@@ -46,7 +48,8 @@ public final class StateCodec {
   private static final int HAS_WITNESS_LINEAGE = 2;
   private static final int HAS_DIVERGENCE = 4;
   private static final int HAS_WITNESS_POSITION = 8;
-  private static final int MAX_FLAGS = 2 * HAS_WITNESS_POSITION - 1;
+  private static final int HAS_JOIN_POSITION = 16;
+  private static final int MAX_FLAGS = 2 * HAS_JOIN_POSITION - 1;
 
   private StateCodec() {}
 
@@ -61,11 +64,13 @@ public final class StateCodec {
     Lineage lineage = witnessRecord == null ? null : witnessRecord.lineage();
     Divergence divergence = state.divergence();
     WitnessPosition witnessPosition = state.witnessPosition();
+    boolean hasJoinPosition = state.joinPosition().isAfter(LogPosition.ZERO);
     out.writeByte(
         (witnessRecord == null ? 0 : HAS_WITNESS_RECORD)
             | (lineage == null ? 0 : HAS_WITNESS_LINEAGE)
             | (divergence == null ? 0 : HAS_DIVERGENCE)
-            | (witnessPosition == null ? 0 : HAS_WITNESS_POSITION));
+            | (witnessPosition == null ? 0 : HAS_WITNESS_POSITION)
+            | (hasJoinPosition ? HAS_JOIN_POSITION : 0));
     if (witnessRecord != null) {
       writeWitnessRecord(out, witnessRecord);
     }
@@ -77,6 +82,9 @@ public final class StateCodec {
     }
     if (witnessPosition != null) {
       writeWitnessPosition(out, witnessPosition);
+    }
+    if (hasJoinPosition) {
+      writePosition(out, state.joinPosition());
     }
   }
 
@@ -101,7 +109,8 @@ public final class StateCodec {
             ? null
             : readWitnessRecord(in, (flags & HAS_WITNESS_LINEAGE) != 0),
         (flags & HAS_DIVERGENCE) == 0 ? null : readDivergence(in),
-        (flags & HAS_WITNESS_POSITION) == 0 ? null : readWitnessPosition(in));
+        (flags & HAS_WITNESS_POSITION) == 0 ? null : readWitnessPosition(in),
+        (flags & HAS_JOIN_POSITION) == 0 ? LogPosition.ZERO : readPosition(in));
   }
 
   public static void writeReport(Encoder out, Report report) {
@@ -129,6 +138,8 @@ public final class StateCodec {
     if (out.hasFieldsOf(PeerProtocol.V4)) {
       out.writeNullable(report.committedPrefix(), StateCodec::writePrefix);
       out.writeNullable(report.divergence(), StateCodec::writeDivergence);
+      writePosition(out, report.joinPosition());
+      out.writeInt(report.format().number());
     }
   }
 
@@ -157,7 +168,9 @@ public final class StateCodec {
         in.readBoolean() && in.hasFieldsOf(PeerProtocol.V4),
         in.readNullable(StateCodec::readWitnessPosition),
         in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readPrefix) : null,
-        in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readDivergence) : null);
+        in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readDivergence) : null,
+        in.hasFieldsOf(PeerProtocol.V4) ? readPosition(in) : LogPosition.ZERO,
+        in.hasFieldsOf(PeerProtocol.V4) ? new GroupFormat(in.readInt()) : GroupFormat.INITIAL);
   }
 
   private static void writePrefix(Encoder out, LogPrefix prefix) {

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.log;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogPrefix;
@@ -15,6 +16,11 @@ public interface LogView {
 
   /** Returns a prefix that every later leader has, within the fault bound. */
   LogPrefix getCommittedPrefix();
+
+  /** Returns the highest format that the log has stored. No build that lacks it can return. */
+  default GroupFormat getFormat() {
+    return GroupFormat.INITIAL;
+  }
 
   /** Returns the last committed membership known, if any, and every later one, in order. */
   List<MembershipEntry> getMemberships();

@@ -107,9 +107,9 @@ public final class ReplicatedLog implements LogView {
     return getPrefix(commitIndex);
   }
 
-  /** Returns whether the group's format has {@code format}, so that no earlier build returns. */
-  public boolean hasFormat(GroupFormat format) {
-    return storage.getFormat().isAtLeast(format);
+  @Override
+  public GroupFormat getFormat() {
+    return state.ownsVolume() ? storage.getFormat() : GroupFormat.INITIAL;
   }
 
   public boolean isInstalling() {

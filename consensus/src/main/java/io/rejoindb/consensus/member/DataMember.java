@@ -18,6 +18,7 @@ import io.rejoindb.consensus.leader.StandbySelector;
 import io.rejoindb.consensus.log.LogApplier;
 import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.membership.MembershipPlanner;
+import io.rejoindb.consensus.membership.ReplacedVolumes;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogIndex;
@@ -367,6 +368,8 @@ public final class DataMember implements MemberBehavior {
             shared.declarations(),
             log,
             followers,
+            new ReplacedVolumes(
+                state, timers, shared.peers(), shared.messenger(), shared.events(), followers),
             observerSync::ensureSynced),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
         new ClockQuorum(timers, shared.ports().listener(), clock, followers));

@@ -3,7 +3,9 @@ package io.rejoindb.consensus.member;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
@@ -106,6 +108,11 @@ public final class MessageRouter {
           member.behavior.onVoteGranted(sender, request);
         }
       }
+      case Message.Dismissal dismissal -> {
+        if (isOwnHistory(envelope)) {
+          member.fencing.onDismissal(dismissal);
+        }
+      }
       case Message.Append _, Message.WitnessUpdate _ -> {
         adoptHistory(sender, envelope);
         if (isOwnHistory(envelope)) {
@@ -155,8 +162,11 @@ public final class MessageRouter {
     if (state.getHistory() == null && state.ownsVolume()) {
       Report report = peers.findReport(leader);
       History history = report == null ? null : report.history();
-      if (history != null && history.id().equals(envelope.historyId())) {
-        state.saveHistory(history, null);
+      if (report != null && history != null && history.id().equals(envelope.historyId())) {
+        // An earlier build cannot open a volume that has stored a join position.
+        state.saveAdoptedHistory(
+            history,
+            report.format().isAtLeast(GroupFormat.V6) ? report.lastPosition() : LogPosition.ZERO);
       }
     }
   }

@@ -32,6 +32,7 @@ final class Admission {
   private final Timing timing;
   private final PeerTable peers;
   private final ProgressTable followers;
+  private final ReplacedVolumes replacedVolumes;
   private final Predicate<LogIndex> ensureSyncedAtObservers;
   private final long termStartTime;
   private final Map<MemberName, Displacement> displacements = new HashMap<>();
@@ -41,11 +42,13 @@ final class Admission {
       Timers timers,
       PeerTable peers,
       ProgressTable followers,
+      ReplacedVolumes replacedVolumes,
       Predicate<LogIndex> ensureSyncedAtObservers) {
     this.timers = timers;
     this.timing = timers.getTiming();
     this.peers = peers;
     this.followers = followers;
+    this.replacedVolumes = replacedVolumes;
     this.ensureSyncedAtObservers = ensureSyncedAtObservers;
     this.termStartTime = timers.now();
   }
@@ -62,6 +65,7 @@ final class Admission {
             progress.getPeer().name().equals(seat.name())
                 && !progress.holds(seat)
                 && progress.isResponsive()
+                && !replacedVolumes.isDeferred(progress, seat)
                 && !mayExitAsSuperseded(progress, seat)
                 && (!occupied || progress.isCaughtUp()))
         .max(

@@ -46,6 +46,7 @@ public final class MembershipPlanner {
   private final Timing timing;
   private final ReplicatedLog log;
   private final ProgressTable followers;
+  private final ReplacedVolumes replacedVolumes;
   private final Admission admission;
   private final SyncProbe syncProbe;
   private final Map<MemberName, Long> lastResponsiveTimes = new HashMap<>();
@@ -66,6 +67,7 @@ public final class MembershipPlanner {
       DeclarationTable declarations,
       ReplicatedLog log,
       ProgressTable followers,
+      ReplacedVolumes replacedVolumes,
       Predicate<LogIndex> ensureSyncedAtObservers) {
     this.state = state;
     this.timers = timers;
@@ -75,7 +77,9 @@ public final class MembershipPlanner {
     this.timing = timers.getTiming();
     this.log = log;
     this.followers = followers;
-    this.admission = new Admission(timers, peers, followers, ensureSyncedAtObservers);
+    this.replacedVolumes = replacedVolumes;
+    this.admission =
+        new Admission(timers, peers, followers, replacedVolumes, ensureSyncedAtObservers);
     this.syncProbe = new SyncProbe(timers, log, followers);
     this.removalDelayTimer =
         timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());
@@ -88,6 +92,7 @@ public final class MembershipPlanner {
   public boolean proposeChange() {
     removeExpiredReplacements();
     syncProbe.tick();
+    replacedVolumes.tick();
     List<Seat> seats = followers.getMembership().seats();
     MembershipChange change = new MembershipChange(followers);
     for (Seat seat : seats) {

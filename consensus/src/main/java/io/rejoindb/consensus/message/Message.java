@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public sealed interface Message {
   /** Shows a zombie the membership that supersedes it: a committed one, or a recovery's K. */
   record Supersession(MembershipEntry membership, boolean committed, LogPosition lastPosition)
       implements Message {}
+
+  /** Tells a process that {@code seat} stays with the replacement of its volume. */
+  record Dismissal(Seat seat) implements Message {}
 
   /** Asks for a vote in {@code term}. A pre-vote changes no state. */
   record VoteRequest(boolean preVote, Term term, LogPosition lastPosition) implements Message {}

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param divergence why the group has stopped; in effect only while {@code history} is the one that
  *     it names
  * @param witnessPosition a position after this log because of which a recovery was refused
+ * @param joinPosition the end of the leader's log when this volume, then empty, took its history.
+ *     Copies inherit it. Zero if the volume got its history otherwise, or before group format 6.
  */
 public record DurableState(
     @Nullable History history,
@@ -24,9 +26,10 @@ public record DurableState(
     @Nullable BootstrapPlan plan,
     @Nullable WitnessRecord witnessRecord,
     @Nullable Divergence divergence,
-    @Nullable WitnessPosition witnessPosition) {
+    @Nullable WitnessPosition witnessPosition,
+    LogPosition joinPosition) {
   public static final DurableState EMPTY =
-      new DurableState(null, List.of(), Term.ZERO, null, null, null, null, null);
+      new DurableState(null, List.of(), Term.ZERO, null, null, null, null, null, LogPosition.ZERO);
 
   /**
    * Bounds the list in a crash loop. Forgetting a generation can only make a volume non-matching.
@@ -56,41 +59,110 @@ public record DurableState(
 
   /** Returns the state of a volume whose data was set aside: it matches no membership. */
   public DurableState withoutData() {
-    return EMPTY.withVote(term, votedFor);
+    return EMPTY.withVote(term, votedFor).withJoinPosition(joinPosition);
   }
 
   public DurableState withGenerations(List<GenerationId> newGenerations) {
     return new DurableState(
-        history, newGenerations, term, votedFor, plan, witnessRecord, divergence, witnessPosition);
+        history,
+        newGenerations,
+        term,
+        votedFor,
+        plan,
+        witnessRecord,
+        divergence,
+        witnessPosition,
+        joinPosition);
   }
 
   public DurableState withHistory(History newHistory) {
     return new DurableState(
-        newHistory, generations, term, votedFor, plan, witnessRecord, divergence, witnessPosition);
+        newHistory,
+        generations,
+        term,
+        votedFor,
+        plan,
+        witnessRecord,
+        divergence,
+        witnessPosition,
+        joinPosition);
   }
 
   public DurableState withVote(Term newTerm, @Nullable GenerationId candidate) {
     return new DurableState(
-        history, generations, newTerm, candidate, plan, witnessRecord, divergence, witnessPosition);
+        history,
+        generations,
+        newTerm,
+        candidate,
+        plan,
+        witnessRecord,
+        divergence,
+        witnessPosition,
+        joinPosition);
   }
 
   public DurableState withPlan(@Nullable BootstrapPlan newPlan) {
     return new DurableState(
-        history, generations, term, votedFor, newPlan, witnessRecord, divergence, witnessPosition);
+        history,
+        generations,
+        term,
+        votedFor,
+        newPlan,
+        witnessRecord,
+        divergence,
+        witnessPosition,
+        joinPosition);
   }
 
   public DurableState withWitnessRecord(WitnessRecord newRecord) {
     return new DurableState(
-        history, generations, term, votedFor, plan, newRecord, divergence, witnessPosition);
+        history,
+        generations,
+        term,
+        votedFor,
+        plan,
+        newRecord,
+        divergence,
+        witnessPosition,
+        joinPosition);
   }
 
   public DurableState withDivergence(Divergence newDivergence) {
     return new DurableState(
-        history, generations, term, votedFor, plan, witnessRecord, newDivergence, witnessPosition);
+        history,
+        generations,
+        term,
+        votedFor,
+        plan,
+        witnessRecord,
+        newDivergence,
+        witnessPosition,
+        joinPosition);
+  }
+
+  public DurableState withJoinPosition(LogPosition position) {
+    return new DurableState(
+        history,
+        generations,
+        term,
+        votedFor,
+        plan,
+        witnessRecord,
+        divergence,
+        witnessPosition,
+        position);
   }
 
   public DurableState withWitnessPosition(@Nullable WitnessPosition newPosition) {
     return new DurableState(
-        history, generations, term, votedFor, plan, witnessRecord, divergence, newPosition);
+        history,
+        generations,
+        term,
+        votedFor,
+        plan,
+        witnessRecord,
+        divergence,
+        newPosition,
+        joinPosition);
   }
 }

@@ -3,6 +3,7 @@ package io.rejoindb.consensus.model;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  *     from a peer, since it last had a leader
  * @param committedPrefix what it knows to be committed, abbreviated; null before peer protocol 4
  * @param divergence set if it has stopped serving {@code history}; never before peer protocol 4
+ * @param joinPosition the volume's {@link DurableState#joinPosition}
+ * @param format the highest format in its log; the initial one for a witness, and before peer
+ *     protocol 4
  */
 public record Report(
     MemberKind kind,
@@ -50,7 +54,9 @@ public record Report(
     boolean witnessWaitExpired,
     @Nullable WitnessPosition witnessPosition,
     @Nullable LogPrefix committedPrefix,
-    @Nullable Divergence divergence) {
+    @Nullable Divergence divergence,
+    LogPosition joinPosition,
+    GroupFormat format) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {
@@ -71,6 +77,9 @@ public record Report(
   }
 
   public Report {
+    // The JSON status of release 0.2.0 lacks both.
+    joinPosition = Objects.requireNonNullElse(joinPosition, LogPosition.ZERO);
+    format = Objects.requireNonNullElse(format, GroupFormat.INITIAL);
     generations = List.copyOf(generations);
     declarations = List.copyOf(declarations);
     awaitedMembers = List.copyOf(awaitedMembers);

@@ -123,7 +123,9 @@ public final class Announcer {
         state.isWitnessWaitExpired(),
         state.getWitnessPosition(),
         log.getCommittedPrefix().abbreviate(),
-        state.findDivergence());
+        state.findDivergence(),
+        durable.joinPosition(),
+        log.getFormat());
   }
 
   /**
@@ -169,6 +171,7 @@ public final class Announcer {
         || report.addressUnconfirmed() != last.addressUnconfirmed()
         || !report.leader().equals(last.leader())
         || !Objects.equals(report.standby(), last.standby())
+        || !report.format().equals(last.format())
         || !report.generation().equals(last.generation())
         || !Objects.equals(report.history(), last.history())
         || !Objects.equals(report.admission(), last.admission());

@@ -166,6 +166,18 @@ public final class Fencing {
     }
   }
 
+  /** A delayed dismissal must not end a process that has been admitted since. */
+  public void onDismissal(Message.Dismissal dismissal) {
+    if (admissionState.findRecord() == null) {
+      events.stopCore(
+          StopReason.SUPERSEDED,
+          "this volume was replaced by that of "
+              + dismissal.seat()
+              + " at "
+              + dismissal.seat().address());
+    }
+  }
+
   /** Shows a newly committed membership to the zombies that it supersedes. */
   public void tick() {
     MembershipEntry committed = log.findCommittedMembership();

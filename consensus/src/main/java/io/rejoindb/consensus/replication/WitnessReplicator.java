@@ -115,7 +115,7 @@ public final class WitnessReplicator {
             holdsCommitted ? null : committed,
             readRound,
             // An earlier build cannot open a witness volume that has stored a lineage.
-            log.hasFormat(GroupFormat.V6)
+            log.getFormat().isAtLeast(GroupFormat.V6)
                 ? log.getPrefix(held.index()).abbreviate().lineage()
                 : null));
   }

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The connected processes of the group with their latest reports, and who is known to be gone. */
@@ -44,6 +46,10 @@ public final class PeerTable {
   private final Timing timing;
   private final Map<Peer, Connection> connections = new LinkedHashMap<>();
   private final Map<MemberName, Long> departureTimes = new HashMap<>();
+
+  /** For each name, the report with the latest join position among the disconnected processes. */
+  private final Map<MemberName, Report> departedReports = new HashMap<>();
+
   private final Map<MemberName, Generation> goneGenerations = new HashMap<>();
 
   public PeerTable(Timers timers, Timing timing) {
@@ -59,6 +65,13 @@ public final class PeerTable {
     Connection removed = connections.remove(peer);
     if (removed != null && removed.mayRepresentMember()) {
       departureTimes.merge(peer.name(), removed.lastHeardTime, Math::max);
+    }
+    if (removed != null && removed.report != null) {
+      departedReports.merge(
+          peer.name(),
+          removed.report,
+          (earlier, later) ->
+              earlier.joinPosition().isAfter(later.joinPosition()) ? earlier : later);
     }
   }
 
@@ -121,6 +134,16 @@ public final class PeerTable {
   public @Nullable Report findReport(Peer peer) {
     Connection connection = connections.get(peer);
     return connection == null ? null : connection.report;
+  }
+
+  /** Returns the last report of the process that holds {@code seat}, even if it is disconnected. */
+  public Optional<Report> findHolderReport(Seat seat) {
+    return Stream.concat(
+            connections.values().stream()
+                .flatMap(connection -> Stream.ofNullable(connection.report)),
+            Stream.ofNullable(departedReports.get(seat.name())))
+        .filter(report -> seat.isHeldBy(report.generation()))
+        .findFirst();
   }
 
   /** Returns the reports of the processes heard from recently, donors included. */

@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.Divergence;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Reachability;
@@ -292,6 +293,11 @@ public final class ReplicaState {
   /** Saves the volume's history together with its bootstrap plan. */
   public void saveHistory(History history, @Nullable BootstrapPlan plan) {
     saveState(current.withHistory(history).withPlan(plan));
+  }
+
+  /** Saves the history that an empty volume takes from a leader. */
+  public void saveAdoptedHistory(History history, LogPosition joinPosition) {
+    saveState(current.withHistory(history).withPlan(null).withJoinPosition(joinPosition));
   }
 
   public void savePlan(@Nullable BootstrapPlan plan) {

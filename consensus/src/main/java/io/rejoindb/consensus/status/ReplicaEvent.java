@@ -25,6 +25,8 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     JOINED_EMPTY,
     /** The leader replaced a responsive generation by a newcomer. */
     DISPLACED,
+    /** The leader does not admit a newcomer, because the seat's holder has replaced its volume. */
+    JOIN_DEFERRED,
     PROMOTED,
     DEMOTED,
     MARKED_ABSENT,

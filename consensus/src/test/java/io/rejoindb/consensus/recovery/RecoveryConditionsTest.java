@@ -8,6 +8,7 @@ import static io.rejoindb.consensus.Fixtures.createMembership;
 import static io.rejoindb.consensus.Fixtures.createPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberName;
@@ -220,7 +221,9 @@ class RecoveryConditionsTest {
             false,
             null,
             null,
-            null));
+            null,
+            LogPosition.ZERO,
+            GroupFormat.LATEST));
   }
 
   private static String abbreviateSeat(Seat seat) {

@@ -153,13 +153,18 @@ class ServerProcessTest {
   void oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll() throws Exception {
     createCluster(2, 3, 1).initialize();
     MemberName name = new MemberName("t-witness-0");
+    // The restart outdates the copy. An empty volume would be a replacement, and never be displaced.
+    cluster.getRun(name.value()).stop();
+    copyDirectory(cluster.getVolume(name.value()), directory.resolve("duplicate"));
+    cluster.start(name.value());
+    cluster.getAdmin().waitUntilHealthy(InProcessCluster.TIMEOUT);
     List<MemberName> stoppedMembers =
         cluster.getAdmin().getConfig().getLayout().getMembers(new GroupId(1));
     for (MemberName member : stoppedMembers) {
       cluster.getRun(member.value()).stop();
     }
     cluster.getRun(name.value()).stop();
-    // Group 0 admits the empty volume first, and group 1 prefers the matching one.
+    // Group 0 admits the outdated volume first, and group 1 prefers the matching one.
     Address firstAddress = TestAddresses.assignAddress();
     Run first = cluster.start(name.value(), directory.resolve("duplicate"), firstAddress);
     first.awaitEvent(ReplicaEvent.Kind.PROVEN);

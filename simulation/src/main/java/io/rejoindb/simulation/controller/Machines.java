@@ -31,6 +31,7 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.network.Links;
+import io.rejoindb.simulation.scenario.Script;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -120,6 +121,7 @@ final class Machines {
     }
     new InitCommand(environment, group.scheduler(), 0).start();
     requireConvergence();
+    new Script(group).activateLatestFormat();
   }
 
   Group getGroup() {
@@ -247,6 +249,11 @@ final class Machines {
         startUnit(unit);
       }
     }
+  }
+
+  /** Empties the volumes of a machine that is down, which no inventory shows. */
+  void eraseVolumes(Placement.Machine machine) {
+    listUnits(machine).forEach(unit -> unit.volume = cluster.createVolume());
   }
 
   SimulatedVolume copyVolume(MemberName name) {

@@ -159,6 +159,21 @@ public enum Scenario {
   /** Ends as {@code BEYOND_FAULT_BOUND}. */
   ROLL_BACK_WITNESS_BESIDE_PREPARING_ZOMBIE(
       3, 1, WitnessScenarios::rollBackWitnessBesidePreparingZombie),
+  RETURN_BESIDE_REPLACEMENT(
+      5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::returnBesideReplacement),
+  RETURN_DURING_PARTITION_OF_REPLACEMENT(
+      5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::returnDuringPartitionOfReplacement),
+  RETURN_DURING_RESTART_OF_REPLACEMENT(
+      5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::returnDuringRestartOfReplacement),
+  RESTART_ON_REPLACED_VOLUME_BEFORE_KILL(
+      5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::restartOnReplacedVolumeBeforeKill),
+  RESTART_ON_REPLACED_VOLUME_AT_SAME_ADDRESS(
+      5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::restartOnReplacedVolumeAtSameAddress),
+  RESTART_ON_REPLACED_VOLUME_BESIDE_SILENT_MACHINE(
+      5,
+      1,
+      Witness.UNTRUSTED,
+      ReturningMachineScenarios::restartOnReplacedVolumeBesideSilentMachine),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The value of {@code recovery.trust_witness}. */

@@ -99,7 +99,7 @@ public final class Script {
     requireConvergence();
   }
 
-  void activateLatestFormat() {
+  public void activateLatestFormat() {
     group.cluster().listServingCores().getFirst().proposeFormat(GroupFormat.LATEST);
     requireWrite();
     settle();

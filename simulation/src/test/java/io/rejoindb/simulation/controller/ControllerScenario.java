@@ -94,6 +94,17 @@ public enum ControllerScenario {
         run.machines.requireConvergence();
       }),
 
+  /** As above, but its process looks like a new replacement, since its volume is empty. */
+  RETURN_REPLACED_MACHINE_ERASED(
+      Machines.Kind.SYSTEMD,
+      run -> {
+        run.replaceMemberOfDeadMachine();
+        run.machines.eraseVolumes(getMachine(1));
+        run.machines.bringUp(getMachine(1));
+        run.runFor(20 * SECOND);
+        run.machines.requireConvergence();
+      }),
+
   /** A cut-off machine returns just after the replacement, so its process exits as superseded. */
   RETURN_MACHINE_BEFORE_RETIREMENT(
       Machines.Kind.SYSTEMD,

@@ -50,9 +50,6 @@ class ControllerSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The leader cannot tell it from a new process beside a zombie",
-      withExceptions = Violation.class)
   void returningMachineDoesNotEvictAReplacementOfTheSameName() {
     Environment environment = Environment.create(0, Trace.Output.NONE);
     Machines machines = new Machines(environment, Machines.Kind.SYSTEMD, 1, Checkers.Scope.ALL);

@@ -97,19 +97,19 @@ enum Mutation {
       Scenario.ROLL_BACK_TO_DECLARATION,
       new Patch(
           "DurableState",
-          "WitnessPosition witnessPosition) {",
+          "LogPosition joinPosition) {",
           """
-          WitnessPosition witnessPosition, List<LossDeclaration> declarations) {
+          LogPosition joinPosition, List<LossDeclaration> declarations) {
             public DurableState(History history, List<GenerationId> generations, Term term,
                 GenerationId votedFor, BootstrapPlan plan, WitnessRecord witnessRecord,
-                Divergence divergence, WitnessPosition witnessPosition) {
+                Divergence divergence, WitnessPosition witnessPosition, LogPosition joinPosition) {
               this(history, generations, term, votedFor, plan, witnessRecord, divergence,
-                  witnessPosition, List.of());
+                  witnessPosition, joinPosition, List.of());
             }
             public DurableState withDeclarations(List<LossDeclaration> held) {
               return new DurableState(
                   history, generations, term, votedFor, plan, witnessRecord, divergence,
-                  witnessPosition, held);
+                  witnessPosition, joinPosition, held);
             }
           """),
       new Patch(
@@ -118,15 +118,15 @@ enum Mutation {
           "withGenerations(extended).withDeclarations(declarations)"),
       new Patch(
           "StateCodec",
-          "writeWitnessPosition(out, witnessPosition); }",
+          "writePosition(out, state.joinPosition()); }",
           """
-          writeWitnessPosition(out, witnessPosition); }
+          writePosition(out, state.joinPosition()); }
           out.writeList(state.declarations(), StateCodec::writeDeclaration);
           """),
       new Patch(
           "StateCodec",
-          ": readWitnessPosition(in)",
-          ": readWitnessPosition(in), in.readList(StateCodec::readDeclaration)"),
+          "LogPosition.ZERO : readPosition(in)",
+          "LogPosition.ZERO : readPosition(in), in.readList(StateCodec::readDeclaration)"),
       new Patch(
           "LossDeclarations",
           "this.log = log;",

@@ -115,6 +115,11 @@ class MutationTest {
     "DELAY_LEADER, consensus.leader.Leader, handover.getSelector().findHandoverReason(), null",
     "DELAY_LEADER_THAT_CANNOT_HAND_OVER, consensus.election.Ballot, isLeaderDegraded.getAsBoolean(), false",
     "DELAY_LEADER_AFTER_NEEDLESS_CHANGE, consensus.member.DataMember, campaign.requestHandover();, ''",
+    "RETURN_BESIDE_REPLACEMENT, consensus.membership.Admission, '&& !replacedVolumes.isDeferred(progress, seat)', ''",
+    "RETURN_BESIDE_REPLACEMENT, consensus.membership.ReplacedVolumes, 'messenger.send(peer, new Message.Dismissal(seat));', ''",
+    "RETURN_DURING_PARTITION_OF_REPLACEMENT, consensus.state.PeerTable, departedReports.get(seat.name()), (Report) null",
+    "RESTART_ON_REPLACED_VOLUME_BEFORE_KILL, consensus.membership.ReplacedVolumes, timers.getTiming().absenceTimeout(), 1",
+    "RESTART_ON_REPLACED_VOLUME_AT_SAME_ADDRESS, consensus.membership.ReplacedVolumes, newcomer.address().equals(seat.address()), false",
     "CUT_OFF_STANDBY, consensus.state.LeaderContact, && timers.isDue(lastContactTime + minSilence), ''",
   })
   void scenarioFailsWithoutRefinement(
