@@ -581,6 +581,7 @@ It now keeps one listener, and asserts the same. `PortRange` no longer listens t
 | `Operator` | After a refused `force-recover`, it chooses a history only if a member also reports `DIVERGED`, for which `status` gives that advice. Seed 31067024 of 9bc034e9 had that report, and converges with this rule. | Restores the weaker check above: a seed fails again if `status` names no conflict of histories. |
 | `RestoresAreExact` | It skips an ownership that it has checked by identity, instead of equality. | As strict: it checks the same or more. |
 | Eight mutation tests | They share `SeededMutationTest`. | As strict: the same mutants, seed counts and invariants. |
+
 The mutant "a replacement keeps its name" of `ControllerMutationTest` no longer causes an eviction in `RETURN_REPLACED_MACHINE`, since the leader now [protects such a replacement](rebuilding-a-group.md#join-positions).
 It runs in a new scenario, in which the machine returns erased, and must fail with the same violation. The old scenario is unchanged. The controller's simulation now activates format 6 after `init`, as the command does.
 `ServerProcessTest.oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll` made its split by that eviction. Its duplicate now starts on an outdated copy instead of an empty volume; the later steps and the assertions are the same.

@@ -93,7 +93,7 @@ Native servers then still stalled for 1,654 and 1,637 ms. The lost zone also hol
 That wait looks for a rollback. But if every quorum contains a process that is still proven, every commit is in the memory of a running process. Such a recovery now needs only the majority.
 The two rolls then stalled for 240 and 202 ms, in one run each on four cores of a busy machine. That is about a restart, so the witness's new role was still not built.
 
-A zone that fails while a third member restarts still stops its group until the zone returns. Two shortcuts were rejected by argument:
+A zone that fails while a third member restarts still stops its group until the zone returns. [A planned stop now waits](zone-loss-during-restart.md), which leaves a shorter interval. Two shortcuts were rejected by argument:
 
 | Shortcut | Why it is unsafe |
 | --- | --- |

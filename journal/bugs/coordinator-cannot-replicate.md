@@ -21,4 +21,10 @@ The first runs recovered late or not at all. The loopback device passed unsegmen
 **Open.** `status` [names the coordinator](../process-faults.md), but the outage remains if no entry arrives at any size.
 In the simulator, a coordinator whose heartbeats still arrive leads without a commit, for the 40 s that were observed. Its recovery does not repeat, so it has no `REPEATED_RECOVERY` fault.
 
+**No safe remedy exists for that.** Take a second run in which the last entry was acknowledged on this member and two others, whose volumes were then rolled back. It is within the fault bound, and every process has the same bytes and receives the same messages.
+There the entry must survive, and only this member has it. So no recovery may end before its bytes have left the member, or an operator has stopped the member and declared it lost.
+
+Standing back after a few failed recoveries would pass both expected failures, but only because they drop appends and let a copy of the log through. It was not built.
+Recoveries also fail on a saturated machine, where the other members would then copy the whole store for a fault that ends by itself.
+
 **Tests.** `MtuFallbackTest` and `PeerTransportTest`, which drop no packets. `RepeatedRecoveryTest` has an expected failure for each open case.

@@ -39,4 +39,15 @@ The source refused no write. The last row gains little and costs the target a fi
 
 **Open.** A target that needs over 1 s even for a small batch prevents the freeze, which would refuse requests.
 
+Between the source's last write and the target's first one, the target must commit at least once: until then it may lack rows, or lose its acquisition. A request of that interval is either held for that long or refused.
+
+| Option for a commit of 3 s | Verdict |
+| --- | --- |
+| Hold requests for longer | Jedis sends a request again after 2 s, which applies a write twice. The hold also blocks the connection's requests for other slots. |
+| Refuse them | [Tried](long-freeze-refuses-requests.md): it breaks the promise that a move fails no request while both groups are up. |
+| Forward them to the target | They wait for the same commits. |
+| Freeze only while the slots get no request | One that arrives after the release is still refused. |
+
+So the move waits, and the source serves the slots with its own latency instead of the target's. It goes on by itself once the target commits within 1 s.
+
 **Tests.** `MoveConvergenceTest` and `MoveStarvationTest`, in which `moveFinishesIfEachBatchTakesThreeSeconds` is expected to fail.

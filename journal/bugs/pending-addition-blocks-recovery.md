@@ -25,3 +25,6 @@ Those now count an added group only once a ballot lists it. A copy from before t
 
 **Publishing a group only after its creation** was considered and not built. The existing machines would need `group-changes` a second time, after the creation.
 An operator who follows the released procedure copies it once, and the first group would then recover from old copies without asking its observers. That risks a lost write to avoid a wait that `status` explains.
+
+**Why it stays open.** The five volumes from the pending addition are the same whether the power failed then, or the addition completed and all five were rolled back to that time. In the second run, the added groups own slots and know later positions.
+While their processes are silent, group 0 sees no difference, so only a timeout could end its wait. An entry in its log that marks the addition as pending would confine the loss to copies from that interval, but those are the ones of the failed attempt.

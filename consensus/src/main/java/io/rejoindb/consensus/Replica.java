@@ -151,6 +151,14 @@ public final class Replica {
   }
 
   /**
+   * Runs {@code onReady} once a shutdown would not leave the group waiting for silent members. That
+   * takes a round trip, or the witness delay after a zone's loss. The host must bound the wait.
+   */
+  public void prepareShutdown(Runnable onReady) {
+    member.shutdownBarrier.begin(onReady);
+  }
+
+  /**
    * Announces the shutdown and hands over leadership. The core keeps voting until it is dropped.
    */
   public void beginShutdown() {

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One zone is silent, and a scheduler restarts every other process in turn, without asking. */
-@EnabledIfSystemProperty(named = "rejoindb.zoneOutage", matches = "true")
 class ZoneOutageRollTest {
   /** Silent members become absent after 3 s. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
@@ -26,13 +25,11 @@ class ZoneOutageRollTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"zone-0", "zone-1", "zone-2"})
+  @EnabledIfSystemProperty(named = "rejoindb.zoneOutage", matches = "true")
   void everyGroupServesAfterEachRestartAndAnswersCorrectly(String lostZone) throws Exception {
     MachineSite site = new MachineSite(clusters, Clusters.createLayout(2, 1));
     LocalCluster cluster = clusters.start(site.getCluster());
-    List<MemberName> lostNames =
-        cluster.getLocalNames().stream()
-            .filter(name -> site.getZone(name).equals(lostZone))
-            .toList();
+    List<MemberName> lostNames = listNamesInZone(site, lostZone);
     BackgroundLoad outageLoad = clusters.startLoad(cluster);
 
     for (MemberName name : lostNames) {
@@ -57,6 +54,37 @@ class ZoneOutageRollTest {
     lostNames.forEach(name -> cluster.getProcess(name).resume());
     cluster.waitUntilHealthy();
     printStall("the roll without " + lostZone, rollLoad);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zone-0", "zone-1"})
+  void groupServesAfterARestartThatBeginsAsTheZoneFails(String lostZone) throws Exception {
+    MachineSite site = new MachineSite(clusters, Clusters.createLayout(1, 1));
+    LocalCluster cluster = clusters.start(site.getCluster());
+    List<MemberName> lostNames = listNamesInZone(site, lostZone);
+    MemberName restartedName =
+        cluster.getLocalNames().stream()
+            .filter(name -> !lostNames.contains(name))
+            .findFirst()
+            .orElseThrow();
+    BackgroundLoad load = clusters.startLoad(cluster);
+
+    for (MemberName name : lostNames) {
+      cluster.getProcess(name).pause();
+    }
+    assertThat(cluster.getProcess(restartedName).stop()).isZero();
+    cluster.start(restartedName).waitForEvent("PROVEN", LocalCluster.TIMEOUT);
+
+    load.waitForWrites();
+    lostNames.forEach(name -> cluster.getProcess(name).resume());
+    cluster.waitUntilHealthy();
+    load.verify();
+  }
+
+  private static List<MemberName> listNamesInZone(MachineSite site, String zone) {
+    return site.getCluster().getLocalNames().stream()
+        .filter(name -> site.getZone(name).equals(zone))
+        .toList();
   }
 
   private static void printStall(String phase, BackgroundLoad load) throws Exception {

@@ -18,6 +18,7 @@ import io.rejoindb.consensus.recovery.Participant;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.Fencing;
+import io.rejoindb.consensus.rejoin.ShutdownBarrier;
 import io.rejoindb.consensus.rejoin.StallBarrier;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
@@ -34,6 +35,7 @@ public final class Member {
   public final LogView log;
   public final Announcer announcer;
   public final LossDeclarations lossDeclarations;
+  public final ShutdownBarrier shutdownBarrier;
 
   /** Null for a witness, and for a process that may not use its volume. */
   public final @Nullable DataMember data;
@@ -123,6 +125,8 @@ public final class Member {
             log,
             admissionState);
     stallBarrier = new StallBarrier(state, timers, shared.peers(), shared.events(), log, announcer);
+    shutdownBarrier =
+        new ShutdownBarrier(state, timers, shared.peers(), shared.events(), log, announcer);
     notifier =
         new HostNotifier(
             state,
@@ -202,6 +206,7 @@ public final class Member {
       lossDeclarations.tick();
       behavior.tick();
       fencing.tick();
+      shutdownBarrier.tick();
       updateStandby();
       announcer.tick();
       notifier.tick();

@@ -60,6 +60,8 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     BASE_LOG_CREATED,
     /** A stall barrier has begun. The name is part of the event log format. */
     PROCESS_STALLED,
+    /** A planned stop waits, because the quorum needs this process beside silent members. */
+    STOP_DELAYED,
     STORAGE_STALLED,
     STORAGE_RESUMED
   }

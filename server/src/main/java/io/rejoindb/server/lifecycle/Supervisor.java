@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ final class Supervisor {
 
   /** At a quota an open may succeed and the next flush fail, and each open starts a generation. */
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(5);
+
+  /** Covers an election and the default witness delay, after which silent members are absent. */
+  private static final Duration SHUTDOWN_BARRIER_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
@@ -262,6 +267,7 @@ final class Supervisor {
     if (!(signal instanceof Signal.Exit exit && exit.code() == ExitCode.STOPPED)) {
       return;
     }
+    awaitShutdownBarriers();
     node.setState(Phase.STOPPING, LifecycleEvent.STOPPING, exit.detail());
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
     for (GroupId group : node.getGroups()) {
@@ -273,6 +279,31 @@ final class Supervisor {
     signals.setDrainingClients(true);
     try {
       member.drainClients(DRAIN_TIMEOUT, /* isPlannedStop= */ true);
+    } finally {
+      signals.setDrainingClients(false);
+    }
+  }
+
+  /** The process serves meanwhile, so the bound on a blocked shutdown does not count this wait. */
+  private void awaitShutdownBarriers() throws InterruptedException {
+    List<GroupId> groups = node.getGroups();
+    CountDownLatch pendingGroups = new CountDownLatch(groups.size());
+    for (GroupId group : groups) {
+      var _ =
+          node.callCore(
+                  group,
+                  replica -> {
+                    replica.prepareShutdown(pendingGroups::countDown);
+                    return true;
+                  })
+              .exceptionally(_ -> {
+                pendingGroups.countDown();
+                return false;
+              });
+    }
+    signals.setDrainingClients(true);
+    try {
+      var _ = pendingGroups.await(SHUTDOWN_BARRIER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
     } finally {
       signals.setDrainingClients(false);
     }

@@ -153,7 +153,8 @@ class ServerProcessTest {
   void oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll() throws Exception {
     createCluster(2, 3, 1).initialize();
     MemberName name = new MemberName("t-witness-0");
-    // The restart outdates the copy. An empty volume would be a replacement, and never be displaced.
+    // The restart outdates the copy. An empty volume would be a replacement, and never be
+    // displaced.
     cluster.getRun(name.value()).stop();
     copyDirectory(cluster.getVolume(name.value()), directory.resolve("duplicate"));
     cluster.start(name.value());

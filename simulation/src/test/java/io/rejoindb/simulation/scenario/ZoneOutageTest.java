@@ -1,6 +1,8 @@
 package io.rejoindb.simulation.scenario;
 
+import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.Role;
@@ -8,9 +10,11 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +83,44 @@ class ZoneOutageTest {
     stopDuringOutage("DE", "W");
 
     assertWriteWithinASecond();
+  }
+
+  @ParameterizedTest(name = "{0} without {1}")
+  @CsvSource({"A, CW", "E, CW", "A, DE", "B, DE", "W, DE", "C, AB", "W, AB"})
+  void groupSurvivesAPlannedRestartJustAfterTheLossOfAZone(String name, String lostNames) {
+    script.createGroup("A");
+    script.partition(lostNames);
+
+    assertThat(measurePlannedStop(name)).isBetween(3 * SECOND, 5 * SECOND);
+    script.restart(name);
+
+    script.requireWrite();
+    script.requireConvergence();
+  }
+
+  @ParameterizedTest(name = "{0} without [{1}]")
+  @CsvSource({"A, '', 10", "B, '', 10", "W, '', 10", "B, E, 10", "B, W, 10", "B, CDE, 400"})
+  void plannedStopDoesNotWaitIfThatSavesNoQuorum(String name, String lostNames, long maxMillis) {
+    script.createGroup("A");
+    script.partition(lostNames);
+
+    assertThat(measurePlannedStop(name)).isLessThan(maxMillis * MILLISECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The recovery needs the reports of D and E",
+      withExceptions = AssertionError.class)
+  void groupSurvivesTheLossOfTwoMembersWhileAThirdRestarts() {
+    assertWriteAfterLossDuringRestart("DE");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Three data voters are no quorum beside a witness, and the recovery needs C's report",
+      withExceptions = AssertionError.class)
+  void groupSurvivesTheLossOfAMemberAndItsWitnessWhileAThirdRestarts() {
+    assertWriteAfterLossDuringRestart("CW");
   }
 
   @ParameterizedTest(name = "{0} without {1}")
@@ -153,6 +195,30 @@ class ZoneOutageTest {
     stallDisks("DE", 35 * SECOND);
 
     restartAndWrite("B");
+  }
+
+  private void assertWriteAfterLossDuringRestart(String lostNames) {
+    script.createGroup("A");
+    var _ = measurePlannedStop("B");
+
+    script.partition(lostNames);
+    script.restart("B");
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  /** Stops {@code name} as a server does, and returns how long its shutdown barrier took. */
+  private long measurePlannedStop(String name) {
+    ReplicaProcess process = script.listProcesses(name).getFirst();
+    long startTime = environment.loop().getTime();
+    AtomicBoolean isReady = new AtomicBoolean();
+    requireNonNull(process.getCore())
+        .deliver(replica -> replica.prepareShutdown(() -> isReady.set(true)));
+    script.require("the shutdown barrier is passed", isReady::get);
+    long duration = environment.loop().getTime() - startTime;
+    process.stop(SECOND / 10);
+    environment.loop().runFor(SECOND / 5);
+    return duration;
   }
 
   private void stallDisks(String names, long duration) {
