@@ -3,6 +3,8 @@ package io.rejoindb.simulation.run;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
 import io.rejoindb.simulation.kernel.Violation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -22,8 +24,16 @@ import java.util.stream.Stream;
  * Runs share nothing, so their results do not depend on the number of threads.
  */
 public final class SeedRunner {
-  /** The wall time after which a seed fails. The average one takes 50 ms. */
+  /** A seed fails after this CPU time, or if it is blocked. The average one takes 100 ms. */
   private static final Duration SEED_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private record SeedThread(Thread thread, long startCpuNanos) {
+    long readUsedCpuNanos() {
+      return THREADS.getThreadCpuTime(thread.threadId()) - startCpuNanos;
+    }
+  }
 
   private final int threadCount;
   private final Duration seedTimeout;
@@ -72,23 +82,45 @@ public final class SeedRunner {
   }
 
   private RunResult runSeed(long seed, ExecutorService seedThreads) {
-    CompletableFuture<Thread> thread = new CompletableFuture<>();
+    CompletableFuture<SeedThread> thread = new CompletableFuture<>();
     Future<RunResult> result =
         seedThreads.submit(() -> {
-          thread.complete(Thread.currentThread());
+          thread.complete(
+              new SeedThread(Thread.currentThread(), THREADS.getCurrentThreadCpuTime()));
           return simulation.apply(seed);
         });
     try {
-      return result.get(seedTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      return waitForResult(result, thread.join());
     } catch (ExecutionException failure) {
       return RunResult.ofUnfinishedRun(seed, failure);
     } catch (TimeoutException _) {
-      String stack = Arrays.toString(thread.join().getStackTrace());
+      String stack = Arrays.toString(thread.join().thread().getStackTrace());
       return RunResult.ofUnfinishedRun(
           seed, new Violation("RunTerminates", "no result after " + seedTimeout + " at " + stack));
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted in seed " + seed, interruption);
+    }
+  }
+
+  /** Extends the timeout only for a thread that has been running, but got too little CPU time. */
+  private RunResult waitForResult(Future<RunResult> result, SeedThread seedThread)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    long previousCpuNanos = 0;
+    while (true) {
+      try {
+        return result.get(seedTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException timeout) {
+        long cpuNanos = seedThread.readUsedCpuNanos();
+        boolean isStarved =
+            seedThread.thread().getState() == Thread.State.RUNNABLE
+                && cpuNanos > previousCpuNanos
+                && cpuNanos < seedTimeout.toNanos();
+        if (!isStarved && !result.isDone()) {
+          throw timeout;
+        }
+        previousCpuNanos = cpuNanos;
+      }
     }
   }
 }

@@ -1,12 +1,16 @@
 package io.rejoindb.simulation.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.Trace;
+import java.io.IOException;
+import java.nio.channels.Selector;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +29,34 @@ class SeedRunnerTest {
 
     assertThat(summary.getFailures()).containsOnlyKeys(7L, 8L);
     assertThat(summary.getFailures().get(7L)).startsWith("RunTerminates: no result after");
+  }
+
+  @Test
+  void seedInAnEndlessLoopFails() {
+    AtomicBoolean isStopped = new AtomicBoolean();
+
+    createRunner(
+            Duration.ofMillis(50),
+            _ -> {
+              while (!isStopped.get()) {
+                Thread.onSpinWait();
+              }
+            })
+        .runSeeds(new SeedRange(7, 8), MINUTE, summary::add);
+    isStopped.set(true);
+
+    assertThat(summary.getFailures().get(7L)).startsWith("RunTerminates: no result after");
+  }
+
+  /** A thread in {@code select} counts as runnable, like one that waits for a CPU. */
+  @Test
+  void seedThatGetsLittleCpuTimeMayExceedTheTimeout() throws IOException {
+    try (Selector selector = Selector.open()) {
+      createRunner(Duration.ofSeconds(2), _ -> assertDoesNotThrow(() -> selector.select(2_500)))
+          .runSeeds(new SeedRange(7, 8), MINUTE, summary::add);
+    }
+
+    assertThat(summary.countSeedsWith(Verdict.CONVERGED)).isOne();
   }
 
   @Test
