@@ -21,6 +21,11 @@
   <dependencies>
     <dependency>
       <groupId>io.rejoindb</groupId>
+      <artifactId>rejoindb-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.rejoindb</groupId>
       <artifactId>rejoindb-pubsub</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.rejoindb.admin.protocol.RecentTraffic;
 import io.rejoindb.admin.protocol.SlotUsageReport;
+import io.rejoindb.client.EngineFactory;
 import io.rejoindb.connection.ClientPort;
 import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.connection.loop.ConnectionLoops;
@@ -19,6 +20,7 @@ import io.rejoindb.frontend.command.SlotStatsCommand;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
 import io.rejoindb.frontend.diagnostics.TrafficWindow;
 import io.rejoindb.frontend.pipeline.ResendDetector;
+import io.rejoindb.frontend.relay.RelayEngines;
 import io.rejoindb.frontend.routing.TopologyLocator;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.HandoverState;
@@ -40,6 +42,11 @@ import java.util.stream.IntStream;
 
 /** The client port of a replica. Any thread may call it. */
 public final class Frontend {
+  /** For a replica that does not {@linkplain LocalReplica#acceptsGateways relay}. */
+  static final Function<Duration, EngineFactory> NO_ENGINES =
+      _ -> {
+        throw new IllegalStateException("this frontend has no network for relayed requests");
+      };
 
   private final FrontendContext context;
   private final ClientPort port;
@@ -60,7 +67,8 @@ public final class Frontend {
       ConnectionLoops loops,
       Consumer<Channel> tlsInitializer,
       Consumer<AuditEvent> auditOutput,
-      MessageHub messageHub) {
+      MessageHub messageHub,
+      Function<Duration, EngineFactory> engineFactoryCreator) {
     this.loops = loops;
 
     coreLoop = loops.getCoreLoop().getEventLoop();
@@ -83,6 +91,8 @@ public final class Frontend {
             new Diagnostics(replica::getTime),
             new HandoverState(new NettyTaskLoop(coreLoop)),
             messageHub,
+            new RelayEngines(
+                engineFactoryCreator, options.workerLoopCount(), topology.getLayout().groupSize()),
             new ResendDetector());
     port =
         new ClientPort(
@@ -98,6 +108,7 @@ public final class Frontend {
    *
    * @param tlsInitializer adds the TLS handler to an accepted channel, if TLS is on
    * @param auditOutput must not block
+   * @param engineFactoryCreator takes the timeout of a call, for requests that are relayed
    */
   public static Frontend create(
       ClusterId clusterId,
@@ -108,7 +119,8 @@ public final class Frontend {
       EventLoop coreLoop,
       Consumer<Channel> tlsInitializer,
       Consumer<AuditEvent> auditOutput,
-      MessageHub messageHub) {
+      MessageHub messageHub,
+      Function<Duration, EngineFactory> engineFactoryCreator) {
     FrontendOptions options = FrontendOptions.createDefault();
     return new Frontend(
         options,
@@ -120,7 +132,8 @@ public final class Frontend {
         new ConnectionLoops(coreLoop, options.workerLoopCount()),
         tlsInitializer,
         auditOutput,
-        messageHub);
+        messageHub,
+        engineFactoryCreator);
   }
 
   /**
@@ -148,7 +161,8 @@ public final class Frontend {
             new ConnectionLoops(coreLoop, options.workerLoopCount(), loopFactory),
             _ -> {},
             _ -> {},
-            MessageHub.createUnused());
+            MessageHub.createUnused(),
+ NO_ENGINES);
     var _ = frontend.port.scheduleEviction();
     return frontend;
   }
@@ -205,6 +219,9 @@ public final class Frontend {
   /** Closes the connections whose password has been removed. Any thread may call it. */
   public void closeRevokedConnections() {
     port.closeRevokedConnections();
+    context
+        .relayEngines()
+        .closeRevokedEngines(context.connections().authenticator().passwordHashes().get());
   }
 
   /** Lets connections use {@code forwarder} instead of the previous one. */

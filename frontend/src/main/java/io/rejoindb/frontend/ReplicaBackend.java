@@ -16,6 +16,8 @@ import io.rejoindb.frontend.library.ClientProfile;
 import io.rejoindb.frontend.library.NodeRedisRedirects;
 import io.rejoindb.frontend.pipeline.PipelineOrder;
 import io.rejoindb.frontend.pipeline.RecordExchange;
+import io.rejoindb.frontend.relay.RedirectTimer;
+import io.rejoindb.frontend.relay.SlotRelay;
 import io.rejoindb.frontend.routing.ForwardingClient;
 import io.rejoindb.frontend.routing.StandbyLocator;
 import io.rejoindb.frontend.routing.TopologyLocator;
@@ -23,6 +25,7 @@ import io.rejoindb.frontend.state.ClientState;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.routing.ForwardingStream;
+import io.rejoindb.records.routing.GroupRelay;
 import io.rejoindb.records.routing.RequestRouter;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.transport.NettyTaskLoop;
@@ -37,6 +40,8 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private final PipelineOrder pipelineOrder;
 
   private final ForwardingClient forwarding;
+  private final SlotRelay relay;
+  private final RedirectTimer redirectTimer;
 
   private RequestRouter<RecordExchange> router;
   private ExchangeRecorder recorder;
@@ -49,6 +54,14 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
     pipelineOrder = client.getPipelineOrder();
 
     forwarding = new ForwardingClient(client, connection::abort);
+    relay =
+        new SlotRelay(
+            connection,
+            client.getSequence(),
+            context.relayEngines(),
+            context.messageHub(),
+            client::isRelayed);
+    redirectTimer = new RedirectTimer(context.topology());
     joinLoop();
   }
 
@@ -100,11 +113,12 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
       connection.getReplies().discardReplies();
     }
     router.flush();
+    relay.flush();
   }
 
   @Override
   public boolean isIdle() {
-    return router.isIdle();
+    return router.isIdle() && relay.isIdle();
   }
 
   @Override
@@ -125,6 +139,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   @Override
   public void cancelRequests() {
     router.close();
+    relay.cancelRequests();
     // A request of a closed connection may still be in flight behind a refusal.
     if (client.getSession().getState() != ConnectionState.CLOSED) {
       client.getSequence().endRefusal();
@@ -285,15 +300,33 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
     return pipelineOrder.isAborted() ? null : forwarding.findStream();
   }
 
+  @Override
+  public GroupRelay<RecordExchange> getRelay() {
+    return relay;
+  }
+
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
     exchange.appendToSequence(client.getSequence());
     Reply error = pipelineOrder.recordRequest(exchange);
     if (error != null) {
       exchange.setReply(error);
+    } else if (isRedirectionDue(exchange)) {
+      exchange.setReply(pipelineOrder.probeSlot(exchange));
     } else {
       router.addExchange(exchange);
     }
+  }
+
+  /** Returns whether a request that would go to the relay should get {@code MOVED} instead. */
+  private boolean isRedirectionDue(RecordExchange exchange) {
+    Request request = exchange.getRequest();
+    return client.isRelayed()
+        && request.getKeySlot() != Request.NO_SLOT
+        && !context.topology().acceptsSlot(request.getKeySlot())
+        && client.isPrimary()
+        && pipelineOrder.canProbeSlot(exchange)
+        && (!relay.canRelay(request) || redirectTimer.checkTimeout(exchange.getArrivalNanos()));
   }
 
   private void resumeHeldRequests() {

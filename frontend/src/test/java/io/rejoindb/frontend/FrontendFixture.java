@@ -82,7 +82,8 @@ final class FrontendFixture implements AutoCloseable {
             new ConnectionLoops(coreLoop, options.workerLoopCount()),
             security::secureInbound,
             auditEvents::add,
-            MessageHub.createUnused());
+            MessageHub.createUnused(),
+ Frontend.NO_ENGINES);
     var binding = frontend.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socketAddress = (InetSocketAddress) binding.syncUninterruptibly().channel().localAddress();
   }

@@ -458,21 +458,17 @@ class PipelineOrderTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rest of a stalled pipeline has the same bytes as a new call",
-      withExceptions = AssertionError.class)
   void pipelineOfIoredisGetsNoHoleIfItsSlotArrivesDuringAPause() throws IOException {
     startLeader();
     client.callAll(createIoredisHandshake("6.2.0").toArray(String[]::new));
     assertThat(client.call("SET a 1")).startsWith("-MOVED");
     acquireAllSlots();
 
-    // If the server has not noticed a pause yet, it withholds the first reply until one.
     assertThat(List.of(client.call("SET a 2"), client.call("SET a 3"))).doesNotContain("OK");
   }
 
   @Test
-  void ioredisGetsTheRestOfItsPipelineRedirectedAndKeepsItsConnection() throws IOException {
+  void ioredisGetsTheRestOfARedirectedPipelineRefusedAndKeepsItsConnection() throws IOException {
     startLeader();
     client.callAll(createIoredisHandshake("6.2.0").toArray(String[]::new));
     client.sendRaw("SET a 1\r\nSET a");
@@ -481,7 +477,9 @@ class PipelineOrderTest extends FrontendTestBase {
 
     client.sendRaw(" 2\r\nGET a\r\n");
 
-    assertThat(listCodes(client.receive(2))).containsOnly("-MOVED");
+    assertThat(listCodes(client.receive(2))).containsOnly("-ASK");
+    assertThat(listCodes(client.callAll("ASKING", "SET a 2", "ASKING", "GET a")))
+        .containsExactly("OK", "-NOTAPPLIED", "OK", "-NOTAPPLIED");
     assertThat(client.callAll("GET a", "SET a 1")).containsExactly("nil", "OK");
   }
 

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.data.redis.connection.lettuce.LettuceConnection;
@@ -268,6 +269,24 @@ class StockClientsTest {
   void ioredisDoesNotContinueAPipelineThatStallsBehindARefusal() throws Exception {
     assertThat(runNodeAroundChange(startStableCluster(), "stalled-pipeline.js", () -> null))
         .isEqualTo("1,ERR,NOTAPPLIED,NOTAPPLIED then 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ':',
+      value = {"stall: 1,2 12", "stallBehindAsk: 1,2 12", "learnOwner: OK", "blockingPop: x,y"})
+  void ioredisKeepsItsOrderWithoutAnErrorWhileItsSlotLeavesAndReturns(
+      String scenario, String expectedResult) throws Exception {
+    LocalCluster cluster = startStableCluster();
+    String seed = getAddresses(cluster).getFirst().toString();
+    var command = ClientLibrary.createNodeCommand("relayed-calls.js", seed);
+
+    String result =
+        runAroundChanges(
+            Stream.concat(command, Stream.of(scenario)).toList(),
+            List.of(() -> moveSlots(cluster, "3300", 1), () -> moveSlots(cluster, "3300", 0)));
+
+    assertThat(result).isEqualTo(expectedResult);
   }
 
   @ParameterizedTest

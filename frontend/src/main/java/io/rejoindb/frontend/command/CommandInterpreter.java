@@ -110,7 +110,7 @@ public final class CommandInterpreter {
         slot == Request.NO_SLOT && !client.getTransaction().isOpen()
             ? JedisScans.findRequiredSlot(client.getProfile(), topology, command, arguments)
             : slot;
-    error = findRoutingError(requiredSlot, command.isWrite() || client.getTransaction().isOpen());
+    error = findRequestError(requiredSlot, command.isWrite() || client.getTransaction().isOpen());
     if (error != null) {
       if (RequestSequence.isRedirection(error)
           && client.getTransaction().isOpen()
@@ -199,12 +199,18 @@ public final class CommandInterpreter {
     }
     client.startCall();
     int slot = CommandSpecs.WATCH.computeSlot(arguments);
-    Reply error = findRoutingError(slot, true);
+    Reply error = findRequestError(slot, true);
     if (error != null) {
       client.getWatches().markWatchRejected();
       return rejectWrite(error);
     }
     return new RecordExchange(client.getWatches().watchKeys(arguments, slot));
+  }
+
+  /** All requests of a relayed connection pass its router, which keeps those of a slot in order. */
+  private @Nullable Reply findRequestError(int slot, boolean isWrite) {
+    boolean isForRouter = slot != CommandSpec.CROSS_SLOT && client.isRelayed();
+    return findRoutingError(isForRouter ? Request.NO_SLOT : slot, isWrite);
   }
 
   private @Nullable Reply findRoutingError(int slot, boolean isWrite) {

@@ -1,33 +1,64 @@
 package io.rejoindb.frontend.pipeline;
 
 import io.rejoindb.frontend.cluster.Redirections;
+import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes ioredis mark the end of a pipeline. A blocked request gets {@code ASK} to this replica, and
- * the library resends it behind {@code ASKING}, which it never puts inside a pipeline. The resend
- * may belong to the pipeline with the error, so it fails.
+ * Makes ioredis mark the end of a pipeline. A request gets {@code ASK} to this replica, and the
+ * library resends it behind {@code ASKING}, which it never puts inside a pipeline.
+ *
+ * <ul>
+ *   <li>The resend of a blocked request may belong to the pipeline with the error, so it fails.
+ *   <li>The probe of a slot covers all its requests until {@code ASKING}. Nothing follows the last
+ *       of their resends in its pipeline, so that one may be redirected.
+ * </ul>
  */
 final class BoundaryProbe {
-  private boolean hasProbed;
+  private final IntFunction<Reply> selfRedirection;
 
-  /** A replica read also follows {@code ASKING}, so only this many reads are resends of probes. */
+  // The resends that have not arrived. A replica read also follows ASKING, and can pass for one.
   private int pendingReadCount;
+  private int pendingWriteCount;
 
+  private boolean failsResends;
+  private int probedSlot = Request.NO_SLOT;
   private boolean isAskingExchange;
   private boolean isBehindAsking;
 
-  /** Returns the reply to a blocked request, given its {@code MOVED} to this replica. */
-  Reply createProbe(RecordExchange request, Reply selfRedirection) {
-    hasProbed = true;
-    pendingReadCount += request.isWrite() ? 0 : 1;
-    return Redirections.convertToAsk((Reply.SimpleError) selfRedirection);
+  /** {@code selfRedirection} returns the {@code MOVED} to this replica for a slot. */
+  BoundaryProbe(IntFunction<Reply> selfRedirection) {
+    this.selfRedirection = selfRedirection;
   }
 
-  /** Takes an {@code ASKING} that is being interpreted. Returns whether a probe preceded it. */
+  boolean hasPendingResends() {
+    return pendingReadCount + pendingWriteCount > 0;
+  }
+
+  /** Returns the reply to a blocked request. */
+  Reply probeBlockedRequest(RecordExchange request, int slot) {
+    failsResends = true;
+    return createAsk(request, slot);
+  }
+
+  /** Starts the probe of the slot of {@code request}, and returns that request's reply. */
+  Reply probeSlot(RecordExchange request) {
+    probedSlot = request.getRequest().getKeySlot();
+    return createAsk(request, probedSlot);
+  }
+
+  /** Must be called when an error is forgotten that a pending resend may be behind. */
+  void failPendingResends() {
+    failsResends = hasPendingResends();
+  }
+
+  /** Takes an {@code ASKING} that is being interpreted. Returns whether a blocked request has got it. */
   boolean recordAsking() {
-    isAskingExchange = hasProbed;
-    return hasProbed;
+    isAskingExchange = true;
+    probedSlot = Request.NO_SLOT;
+    return failsResends;
   }
 
   /** Takes each exchange that is no request. One {@code ASKING} covers a whole transaction. */
@@ -36,11 +67,43 @@ final class BoundaryProbe {
     isAskingExchange = false;
   }
 
-  /** Takes each request, and returns whether it is the resend of a probe. */
-  boolean recordRequest(RecordExchange request) {
-    boolean isResend = isBehindAsking && (request.isWrite() || pendingReadCount > 0);
-    pendingReadCount -= isResend && !request.isWrite() ? 1 : 0;
+  /** Takes each request. Returns an error that answers it, or null. */
+  @Nullable Reply recordRequest(RecordExchange exchange) {
+    boolean isResend =
+        isBehindAsking && (exchange.isWrite() ? pendingWriteCount : pendingReadCount) > 0;
     isBehindAsking = false;
-    return isResend;
+    if (isResend) {
+      return recordResend(exchange);
+    }
+    Request request = exchange.getRequest();
+    if (probedSlot == Request.NO_SLOT || request.getKeySlot() != probedSlot) {
+      return null;
+    }
+    if (!request.listCommands().isEmpty()) {
+      return createAsk(exchange, probedSlot);
+    }
+    // The library would resend a transaction without its WATCH.
+    request.getPosition().markRefused(ProtocolAbort.ERROR);
+    return request.isWrite() ? ProtocolAbort.ERROR : null;
+  }
+
+  private @Nullable Reply recordResend(RecordExchange request) {
+    addPendingResends(request, -1);
+    if (failsResends) {
+      failsResends = hasPendingResends();
+      return ProtocolAbort.ERROR;
+    }
+    request.setLastOfPipeline(!hasPendingResends());
+    return null;
+  }
+
+  private Reply createAsk(RecordExchange request, int slot) {
+    addPendingResends(request, 1);
+    return Redirections.convertToAsk((Reply.SimpleError) selfRedirection.apply(slot));
+  }
+
+  private void addPendingResends(RecordExchange request, int count) {
+    pendingWriteCount += request.isWrite() ? count : 0;
+    pendingReadCount += request.isWrite() ? 0 : count;
   }
 }

@@ -35,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  *       until a command proves that a new call has started; see {@link #tryStartCall}. Behind a
  *       refusal, a {@link ProtocolAbort} ends the connection.
  *   <li>{@code NEXT_BOUNDARY}: blocked requests fail until a command proves that the pipeline has
- *       ended; see {@link #recordBoundary} and {@link BoundaryProbe}. Only the redirection of a
- *       slot to another group is forgotten at the pause.
+ *       ended; see {@link #recordBoundary} and {@link BoundaryProbe}.
  * </ul>
  *
  * <p>A client that sends no proof is aborted after some {@link BlockedCalls}.
@@ -89,7 +88,7 @@ public final class PipelineOrder {
   private final ProtocolAbort abort;
   private final ResendDetector resends;
   private final BlockedCalls blockedCalls;
-  private final BoundaryProbe probe = new BoundaryProbe();
+  private final BoundaryProbe probe;
 
   private State state = State.ACCEPTING;
 
@@ -105,6 +104,9 @@ public final class PipelineOrder {
   /** Whether a write has got an error that libraries report, so that no later one may be resent. */
   private boolean hasReportedRefusal;
 
+  /** Whether a request in a transaction has arrived since all replies were last sent. */
+  private boolean hasQueuedTransaction;
+
   public PipelineOrder(
       Connection connection, RequestSequence sequence, Client client, ResendDetector resends) {
     this.connection = connection;
@@ -113,6 +115,7 @@ public final class PipelineOrder {
     pauses = new PauseDetector(connection, sequence, this::onCheck);
     burst = new InputBurst(connection);
     abort = new ProtocolAbort(connection);
+    probe = new BoundaryProbe(client::redirectToSelf);
     this.resends = resends;
     blockedCalls = new BlockedCalls(connection.getSession(), resends);
   }
@@ -156,13 +159,19 @@ public final class PipelineOrder {
    * of this replica's role. It writes each pipeline at once, so they cannot be inside one.
    */
   public void recordBoundary() {
-    // Behind such an error no write is in flight, so only a held one could yet pass it.
-    if (requiresBoundary() && !client.hasHeldRequests()) {
+    // No write that an error stops is in flight, so only a held one could yet pass it.
+    if (getRefusalEnd() != RefusalEnd.NEXT_BOUNDARY || client.hasHeldRequests()) {
+      return;
+    }
+    if (sequence.refusesAllWrites()) {
       state = State.ACCEPTING;
       withheldExchange = null;
       sequence.endRefusal();
-      forgetErrors();
+      probe.failPendingResends();
+    } else {
+      sequence.endRedirection();
     }
+    forgetErrors();
   }
 
   /** Takes an {@code ASKING}. */
@@ -182,7 +191,29 @@ public final class PipelineOrder {
     if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       resends.recordRequest(connection.getSession(), request.getRequest());
     }
-    return probe.recordRequest(request) ? ProtocolAbort.ERROR : null;
+    hasQueuedTransaction =
+        request.isInTransaction()
+            || (hasQueuedTransaction && connection.getReplies().getQueuedCount() > 1);
+    return probe.recordRequest(request);
+  }
+
+  /**
+   * Returns whether the latest request, {@code request}, may get {@link #probeSlot}. ioredis
+   * reports the {@code ASK} instead of following it if the pipeline also has a transaction.
+   */
+  public boolean canProbeSlot(RecordExchange request) {
+    return !hasQueuedTransaction
+        && connection.getInput().isBetweenRequests()
+        && !probe.hasPendingResends()
+        && !request.isLastOfPipeline()
+        && !request.getRequest().listCommands().isEmpty()
+        && !sequence.hasOpenRefusal()
+        && sequence.findUnreadRefusal(request.getRequest().getKeySlot()) == null;
+  }
+
+  /** Returns the reply to {@code request} that leads to {@link RecordExchange#isLastOfPipeline}. */
+  public Reply probeSlot(RecordExchange request) {
+    return probe.probeSlot(request);
   }
 
   /** Returns the error for a write that would pass the refusal of an earlier pipeline, or null. */
@@ -284,9 +315,9 @@ public final class PipelineOrder {
     if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       return redirectAllSlotsToSelf().apply(slot);
     }
-    if (requiresBoundary()) {
+    if (getRefusalEnd() == RefusalEnd.NEXT_BOUNDARY) {
       withheldExchange = withheldExchange == null ? request : withheldExchange;
-      return probe.createProbe(request, client.redirectToSelf(slot));
+      return probe.probeBlockedRequest(request, slot);
     }
     if (!areAllSlotsBlocked) {
       withheldExchange = withheldExchange == null ? request : withheldExchange;
@@ -303,7 +334,7 @@ public final class PipelineOrder {
     if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       blockedCalls.expectResend(firstRequest.getRequest());
       blockedCalls.countCall();
-    } else if (requiresBoundary()) {
+    } else if (getRefusalEnd() == RefusalEnd.NEXT_BOUNDARY) {
       blockedCalls.countCall();
     }
   }
@@ -352,7 +383,6 @@ public final class PipelineOrder {
       endWithholding(hasPaused);
     } else if (!state.isWithholding() && (hasPaused || pauses.haveMovedSlotsPaused())) {
       sequence.endRedirection();
-      forgetErrorsOfEndedPipeline();
     }
     if (hasPaused) {
       abortIdleConnection();
@@ -390,7 +420,6 @@ public final class PipelineOrder {
       // Writes to other slots may be in flight, and one of them may yet be refused.
       sequence.endRedirection();
     }
-    forgetErrorsOfEndedPipeline();
     // Without a pause, no later write is known to be outside the pipeline.
     if (getRefusalEnd() == RefusalEnd.NEW_CONNECTION
         && (!hasPaused || (wasBlocked && !client.isTransactionActive()))) {
@@ -403,13 +432,7 @@ public final class PipelineOrder {
     blockedCalls.reset();
   }
 
-  private void forgetErrorsOfEndedPipeline() {
-    if (getRefusalEnd() == RefusalEnd.NEXT_BOUNDARY && !requiresBoundary()) {
-      sequence.clearEndedRefusals();
-    }
-  }
-
-  /** Returns whether only {@link #recordBoundary} lets the connection write again. */
+  /** Returns whether only {@link #recordBoundary} lets the connection write to any slot again. */
   private boolean requiresBoundary() {
     return getRefusalEnd() == RefusalEnd.NEXT_BOUNDARY && sequence.refusesAllWrites();
   }

@@ -18,6 +18,7 @@ public final class RecordExchange extends RequestExchange implements RequestRout
   private @Nullable RequestService service;
 
   private boolean isInTransaction;
+  private boolean isLastOfPipeline;
 
   public RecordExchange(Request request) {
     this(request, null);
@@ -83,5 +84,14 @@ public final class RecordExchange extends RequestExchange implements RequestRout
 
   public boolean isInTransaction() {
     return isInTransaction;
+  }
+
+  void setLastOfPipeline(boolean isLast) {
+    isLastOfPipeline = isLast;
+  }
+
+  /** Returns whether a {@link BoundaryProbe} has proved that its pipeline ends with it. */
+  public boolean isLastOfPipeline() {
+    return isLastOfPipeline;
   }
 }

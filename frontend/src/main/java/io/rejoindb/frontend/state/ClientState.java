@@ -127,6 +127,13 @@ public final class ClientState
     return sequence.isShared();
   }
 
+  /** Returns whether the leader relays this connection's requests for other groups. */
+  public boolean isRelayed() {
+    return profile == ClientProfile.IOREDIS
+        && !sequence.hasIndependentWrites()
+        && context.replica().acceptsGateways();
+  }
+
   /** Makes the next push complete. A client that renews its session may have cleared its own. */
   public void restartWatermarkPushes() {
     if (watermarkPusher != null) {

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.frontend.cluster.TopologyReplies;
 import io.rejoindb.frontend.diagnostics.Diagnostics;
 import io.rejoindb.frontend.pipeline.ResendDetector;
+import io.rejoindb.frontend.relay.RelayEngines;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.topology.Topology;
@@ -26,4 +27,5 @@ public record FrontendContext(
     Diagnostics diagnostics,
     HandoverState handover,
     MessageHub messageHub,
+    RelayEngines relayEngines,
     ResendDetector resends) {}

@@ -41,6 +41,11 @@ public interface LocalReplica {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** Returns whether the group's format shows that all replicas accept a gateway's commands. */
+  default boolean acceptsGateways() {
+    return false;
+  }
+
   /** Returns the group's wall-clock time, as far as this process knows it. */
   default Instant getTime() {
     return Instant.now();

@@ -65,11 +65,11 @@ public final class LoopEngines {
     maxReplyBytes = settings.sequencing().maxReplyBytes();
   }
 
-  Upstream getUpstream(@Nullable Credential credential, RespVersion version) {
+  public Upstream getUpstream(@Nullable Credential credential, RespVersion version) {
     return upstreams.computeIfAbsent(new EngineKey(credential, version), this::createUpstream);
   }
 
-  RoutingEngine getEngine(@Nullable Credential credential, RespVersion version) {
+  public RoutingEngine getEngine(@Nullable Credential credential, RespVersion version) {
     return ((EngineUpstream) getUpstream(credential, version)).engine;
   }
 
@@ -77,7 +77,7 @@ public final class LoopEngines {
     return catalogCache;
   }
 
-  RandomGenerator getRandom() {
+  public RandomGenerator getRandom() {
     return host.getRandom();
   }
 

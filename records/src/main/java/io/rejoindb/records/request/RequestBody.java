@@ -123,8 +123,11 @@ record RequestBody(
     return commands;
   }
 
+  /** The arguments of {@code RJ.WAIT} are reduced to its key. */
   private boolean isTableCommand() {
-    return arguments.length > 0 && command.getSpec().equals(CommandSpecs.find(arguments[0]));
+    return arguments.length > 0
+        && !command.getSpec().equals(CommandSpecs.WAIT)
+        && command.getSpec().equals(CommandSpecs.find(arguments[0]));
   }
 
   /** Returns the name and arguments of the command, or of each command of a transaction. */

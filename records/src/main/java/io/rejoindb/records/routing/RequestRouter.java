@@ -92,6 +92,10 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     default @Nullable ForwardingStream findForwardingStream() {
       return null;
     }
+
+    default GroupRelay<E> getRelay() {
+      return new GroupRelay<>() {};
+    }
   }
 
   private final RequestService service;
@@ -100,6 +104,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   private final RequestSequence sequence;
   private final SessionCheck sessionCheck;
   private final Connection<E> connection;
+  private final GroupRelay<E> relay;
   private final RecordPipeline pipeline;
   private final ReplyMemoryTimer memoryTimer;
 
@@ -131,6 +136,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     this.sequence = sequence;
     this.sessionCheck = sessionCheck;
     this.connection = connection;
+    relay = connection.getRelay();
     pipeline = new RecordPipeline(service, loop, this);
     memoryTimer = new ReplyMemoryTimer(loop, this::onProgress);
   }
@@ -140,7 +146,10 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     if (exchange.getRequest().refuseIfBehindRefusal()) {
       return;
     }
-    if (held.isEmpty() && canSubmit() && isExecutable(exchange)) {
+    if (held.isEmpty()
+        && canSubmit()
+        && isExecutable(exchange)
+        && !relay.isBehindRelayedRequest(exchange)) {
       submit(exchange);
     } else {
       held.add(exchange);
@@ -229,6 +238,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       (request.isWrite() || request.isDone() ? submitted : reads).add(exchange);
     }
     refuseAll(reads, redirection);
+    submitted.addAll(reads);
   }
 
   /** Answers every unfinished request with an error, and ignores the record service from now on. */
@@ -299,6 +309,10 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       }
       switch (findRoute(request)) {
         case SlotRoute.Execute _ -> {
+          if (relay.isBehindRelayedRequest(next)) {
+            cancelHoldTimer();
+            return;
+          }
           if (!request.needsReplyMemory() || connection.reserveReplyMemory(next)) {
             submit(next);
           } else if (request.getReplyMemory().isWaiting() && memoryTimer.checkTimeout(request)) {
@@ -323,10 +337,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         case SlotRoute.Redirect(GroupId owner) -> {
           // An earlier request for the slot may yet be refused, which must stop this one.
           canRedirect = canRedirect || submitted.stream().allMatch(this::isExecutable);
-          if (!canRedirect) {
+          if (!canRedirect || !tryRouteToGroup(next, owner)) {
             return;
           }
-          redirectToGroup(next, owner);
         }
       }
     }
@@ -352,16 +365,29 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     }
   }
 
-  private void redirectToGroup(E exchange, @Nullable GroupId owner) {
-    Reply reply = connection.redirectToGroup(exchange.getRequest().getKeySlot(), owner);
-    if (RequestSequence.isRedirection(reply)) {
-      Request request = exchange.getRequest();
-      request
-          .getPosition()
-          .markSlotRedirected(
-              request.getKeySlot(), slot -> connection.redirectToGroup(slot, owner));
+  /** Returns false if the request must wait for a relayed one, which may yet be refused. */
+  private boolean tryRouteToGroup(E exchange, @Nullable GroupId owner) {
+    GroupRelay.Route route = relay.selectRoute(exchange);
+    if (route != GroupRelay.Route.RELAY && relay.isBehindRelayedRequest(exchange)) {
+      return false;
+    }
+    if (route != GroupRelay.Route.REDIRECT && refuseIfBehindUnreadError(exchange)) {
+      return true;
+    }
+    if (route == GroupRelay.Route.RELAY) {
+      relay.relayRequest(exchange);
+      return true;
+    }
+    Request request = exchange.getRequest();
+    IntFunction<Reply> replyForSlot = slot -> connection.redirectToGroup(slot, owner);
+    Reply reply = replyForSlot.apply(request.getKeySlot());
+    if (RequestSequence.isRedirection(reply) && route == GroupRelay.Route.REDIRECT) {
+      request.getPosition().markSlotRedirected(request.getKeySlot(), replyForSlot);
+    } else if (RequestSequence.isRedirection(reply) && route == GroupRelay.Route.REDIRECT_SLOT) {
+      sequence.addSlotRedirection(request.getKeySlot(), replyForSlot);
     }
     answerWithError(exchange, reply);
+    return true;
   }
 
   /** Returns whether no request is held any more. */
@@ -378,6 +404,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       if (next.getRequest().getPosition().findEarlierRedirection(next.getRequest().getKeySlot())
               != null
           || isBehindUnreadRefusal(next.getRequest())
+          || relay.isBehindRelayedRequest(next)
           || !stream.tryForward(next, loop, this)) {
         return false;
       }
@@ -393,11 +420,14 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         : sequence.findUnreadRedirection(request.getReadSlot()) != null;
   }
 
-  private void submit(E exchange) {
-
-    if (exchange.getRequest().isWrite()
+  private boolean refuseIfBehindUnreadError(E exchange) {
+    return exchange.getRequest().isWrite()
         ? refuseIfBehindUnreadRefusal(exchange)
-        : refuseReadIfBehindRedirection(exchange)) {
+        : refuseReadIfBehindRedirection(exchange);
+  }
+
+  private void submit(E exchange) {
+    if (refuseIfBehindUnreadError(exchange)) {
       return;
     }
     if (submitted.isEmpty()) {
@@ -525,7 +555,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
   }
 
   private void refuseAll(ArrayDeque<E> exchanges, IntFunction<Reply> replyForSlot) {
-    while (!exchanges.isEmpty()) {
+    // A relayed write may yet be refused, which must stop those that the client would resend.
+    while (!exchanges.isEmpty()
+        && (isClosed || !relay.isBehindRelayedRequest(exchanges.element()))) {
       E exchange = exchanges.remove();
       Request request = exchange.getRequest();
       if (request.refuseIfBehindRefusal()) {

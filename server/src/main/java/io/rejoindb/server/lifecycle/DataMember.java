@@ -141,7 +141,10 @@ final class DataMember implements Member {
                 () ->
                     ReplicaEngines.createNetwork(
                         node.getConfig(), node.getAddressBook(), node.getSecurity()),
-                null));
+                null),
+            timeout ->
+                ReplicaEngines.createFactory(
+                    node.getConfig(), node.getAddressBook(), node.getSecurity(), timeout));
     node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
     node.getConnector().accept(Purpose.IMAGE_UPLOAD, imageUploads::acceptChannel);
     moveHost =

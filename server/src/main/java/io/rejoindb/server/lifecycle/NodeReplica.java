@@ -16,6 +16,7 @@ import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.store.state.GroupState;
 import io.rejoindb.topology.Gossip;
+import io.rejoindb.consensus.model.GroupFormat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -70,6 +71,13 @@ record NodeReplica(NodeHandle node, GroupId group, Gossip gossip) implements Loc
             .map(GroupState::settings)
             .map(settings -> Duration.ofMillis(settings.tokenWindowMillis()))
             .orElseGet(() -> node.getConfig().get(Settings.TOKEN_WINDOW)));
+  }
+
+  @Override
+  public boolean acceptsGateways() {
+    RecordService records = node.findRecordService();
+    GroupState state = records == null ? null : records.findGroupState();
+    return state != null && state.format().isAtLeast(GroupFormat.V6);
   }
 
   @Override

@@ -1,0 +1,90 @@
+// Usage: node relayed-calls.js HOST:PORT SCENARIO
+//
+// Uses ioredis without a periodic refresh, while the slot of the key b moves to another group and
+// back. It prints "ready" before each move, and waits for a line of standard input. Then it prints
+// the scenario's result.
+import { once } from 'node:events';
+import { setTimeout } from 'node:timers/promises';
+import { Cluster } from 'ioredis';
+
+const [host, port] = process.argv[2].split(':');
+const cluster = new Cluster([{ host, port: Number(port) }]);
+const getOwner = (slot) => cluster.slots[slot][0];
+const getSocket = (slot) => cluster.connectionPool.getInstanceByKey(getOwner(slot)).stream;
+
+async function waitForMove() {
+  console.log('ready');
+  await once(process.stdin, 'data');
+}
+
+/** Delays all but the first commands, as a network could. Returns a function that sends them. */
+function stallSocket(socket, sentCount) {
+  const write = socket.write.bind(socket);
+  const stalledCommands = [];
+  socket.write = (data) => {
+    for (const command of data.split(/(?=\*\d\r\n)/)) {
+      if (sentCount-- > 0) write(command);
+      else stalledCommands.push(command);
+    }
+  };
+  return () => {
+    socket.write = write;
+    write(stalledCommands.join(''));
+  };
+}
+
+/** The slot returns between the two writes, and a resend of the first would arrive last. */
+async function appendInStalledPipeline() {
+  const resumePipeline = stallSocket(getSocket(3300), 1);
+  const resumeResend = stallSocket(getSocket(15495), 0);
+  const results = cluster.pipeline().append('b', '1').append('b', '2').exec();
+  await waitForMove();
+  resumePipeline();
+  await setTimeout(500);
+  resumeResend();
+  return `${(await results).map(([error, length]) => error ?? length)} ${await cluster.get('b')}`;
+}
+
+const scenarios = {
+  stall: appendInStalledPipeline,
+
+  /** After 2 s of relaying, the first write gets ASK. */
+  async stallBehindAsk() {
+    await cluster.get('b');
+    await setTimeout(2_500);
+    return appendInStalledPipeline();
+  },
+
+  /** Only writes, until the library has learned of each move. */
+  async learnOwner() {
+    let count = 0;
+    const writeUntilRedirected = async () => {
+      for (const owner = getOwner(3300); getOwner(3300) === owner; count += 4) {
+        const results = [
+          ...await cluster.multi().incr('b').incr('b').exec(),
+          ...await cluster.pipeline().incr('b').incr('b').exec(),
+        ];
+        if (results.some(([, value], index) => value !== count + 1 + index)) {
+          throw new Error(`got ${results} after ${count}`);
+        }
+      }
+    };
+    await writeUntilRedirected();
+    await waitForMove();
+    await writeUntilRedirected();
+    return Number(await cluster.get('b')) === count ? 'OK' : 'wrong count';
+  },
+
+  async blockingPop() {
+    await cluster.rpush('b', 'x', 'y');
+    const [, first] = await cluster.blpop('b', 1);
+    await waitForMove();
+    const [, second] = await cluster.blpop('b', 1);
+    return `${first},${second}`;
+  },
+};
+
+await Promise.all([cluster.get('a'), cluster.get('b')]);
+await waitForMove();
+console.log(await scenarios[process.argv[3]]());
+process.exit(0);
