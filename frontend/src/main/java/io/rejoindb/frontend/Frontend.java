@@ -162,7 +162,7 @@ public final class Frontend {
             _ -> {},
             _ -> {},
             MessageHub.createUnused(),
- NO_ENGINES);
+            NO_ENGINES);
     var _ = frontend.port.scheduleEviction();
     return frontend;
   }

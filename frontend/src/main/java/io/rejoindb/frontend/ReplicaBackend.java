@@ -160,7 +160,8 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public @Nullable Reply finishReply(Exchange head, Reply reply) {
-    return pipelineOrder.finishReply(head, reply);
+    Reply checked = head instanceof RecordExchange request ? request.checkReply(reply) : reply;
+    return checked == null ? null : pipelineOrder.finishReply(head, checked);
   }
 
   @Override

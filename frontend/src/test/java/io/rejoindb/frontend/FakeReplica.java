@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -29,9 +30,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A real record service under a core that commits at once, or not at all. */
@@ -41,6 +44,9 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   final RecordService records;
   volatile StandbyHint standby;
+
+  /** Returns whether the leaders of other groups supply their views. */
+  volatile BooleanSupplier viewFetcher = () -> true;
 
   private final LocalDisk disk;
   private final StateStore store;
@@ -91,6 +97,11 @@ final class FakeReplica implements LocalReplica, ServingPort, AutoCloseable {
     uncommittedProposals.forEach(outcome);
     uncommittedProposals.clear();
     sessionListener.run();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> confirmSlotMap(Set<GroupId> viewGroups) {
+    return CompletableFuture.supplyAsync(() -> viewGroups.isEmpty() || viewFetcher.getAsBoolean());
   }
 
   void closeStore() throws IOException {

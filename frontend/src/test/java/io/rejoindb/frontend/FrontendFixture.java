@@ -83,7 +83,7 @@ final class FrontendFixture implements AutoCloseable {
             security::secureInbound,
             auditEvents::add,
             MessageHub.createUnused(),
- Frontend.NO_ENGINES);
+            Frontend.NO_ENGINES);
     var binding = frontend.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     socketAddress = (InetSocketAddress) binding.syncUninterruptibly().channel().localAddress();
   }

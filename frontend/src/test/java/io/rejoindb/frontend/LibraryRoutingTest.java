@@ -7,7 +7,11 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.connection.RespSocket;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.topology.GroupView;
+import io.rejoindb.topology.LostLeaders;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -137,6 +141,47 @@ class LibraryRoutingTest extends FrontendTestBase {
     client.callAll("READONLY", "CLIENT SETINFO LIB-NAME " + libraryName);
 
     assertThat(client.call(command)).startsWith(expectedPrefix);
+  }
+
+  /** The own group has the slot of the pattern {@code {b}*}, and the other that of {@code {a}*}. */
+  @ParameterizedTest
+  @CsvSource({
+    "Lettuce, KEYS {b}*, true, -ERR Lettuce may have rerouted",
+    "Lettuce, KEYS {b}*, false, -ERR Lettuce may have rerouted",
+    "Lettuce, KEYS {a}*, true, []",
+    "jedis, KEYS {b}*, true, []"
+  })
+  void refusesAKeysCommandThatLettuceMayHaveReroutedBeforeGossipArrives(
+      String libraryName, String command, boolean isLeaderAnswering, String expectedPrefix)
+      throws IOException {
+    startLeader();
+    client.call("CLIENT SETINFO LIB-NAME " + libraryName);
+    assertThat(client.call(command)).isEqualTo("[]");
+
+    server.replica.viewFetcher = () -> isLeaderAnswering && mergeViewWithLostLeader();
+
+    assertThat(client.call(command)).startsWith(expectedPrefix);
+  }
+
+  @Test
+  void omitsALostLeaderForLettuceOnlyIfItsSuccessorAnswers() throws IOException {
+    startLeader();
+    client.call("CLIENT SETINFO LIB-NAME Lettuce");
+    mergeViewWithLostLeader();
+    assertThat(client.call("CLUSTER NODES").lines()).hasSize(5);
+
+    server.replica.viewFetcher = () -> false;
+
+    assertThat(client.call("CLUSTER NODES").lines()).hasSize(6);
+  }
+
+  private boolean mergeViewWithLostLeader() {
+    GroupId group = new GroupId(1);
+    List<MemberAddress> members = server.topology.getMembers(group);
+    LostLeaders lostLeaders = new LostLeaders(true, List.of(members.getLast().name()));
+    return server.topology.mergeView(
+        new GroupView(
+            group, 1, 1, new Term(1), members.getFirst(), members, List.of(), lostLeaders));
   }
 
   /** Returns the number of nodes in each entry of {@code CLUSTER SLOTS}. */

@@ -6,6 +6,7 @@ import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
@@ -16,6 +17,7 @@ import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -132,9 +134,9 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   /** See {@link GossipAgent#confirmSlotMap}. Any thread may call it. */
-  public CompletableFuture<Boolean> confirmSlotMap() {
+  public CompletableFuture<Boolean> confirmSlotMap(Set<GroupId> viewGroups) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    coreLoop.execute(() -> agent.confirmSlotMap(result::complete));
+    coreLoop.execute(() -> agent.confirmSlotMap(viewGroups, result::complete));
     return result;
   }
 

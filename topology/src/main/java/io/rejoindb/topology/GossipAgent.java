@@ -6,6 +6,7 @@ import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.Seat;
@@ -22,6 +23,7 @@ import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -150,13 +152,14 @@ public final class GossipAgent implements OutsideWatermarks {
 
   /**
    * Tells {@code onFinished}, within a second, whether {@link Topology#getSlotMap} then names every
-   * group that has owned a slot since before this call.
+   * group that has owned a slot since before this call, and whether the topology has the views that
+   * the leaders of {@code viewGroups} had published by then.
    */
-  public void confirmSlotMap(Consumer<Boolean> onFinished) {
+  public void confirmSlotMap(Set<GroupId> viewGroups, Consumer<Boolean> onFinished) {
     if (isClosed) {
       onFinished.accept(false);
     } else {
-      confirmer.confirmSlotMap(onFinished);
+      confirmer.confirmSlotMap(viewGroups, onFinished);
     }
   }
 
@@ -299,6 +302,9 @@ public final class GossipAgent implements OutsideWatermarks {
     List<SlotClaim> claims = topology.getOwnClaims();
     if (known != null && !known.leader().name().equals(topology.getSelf().name())) {
       lostLeaderTracker.inheritView(known);
+    }
+    if (known != null) {
+      lostLeaderTracker.checkAddresses(known.members(), members);
     }
     LostLeaders lostLeaders = lostLeaderTracker.getLostLeaders();
     if (known == null

@@ -1,5 +1,6 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,8 +15,8 @@ final class LostLeaderTracker {
   /** Lettuce reloads the topology when it tries to reconnect, which is at least every 30 s. */
   private static final int OMISSION_TICK_COUNT = 60;
 
-  /** Covers a slot map that is in transit, and the commands that it reroutes. */
-  private static final int COOLDOWN_TICK_COUNT = 5;
+  /** Lettuce's default timeout. A command that a slot map reroutes is older than that map. */
+  private static final int COOLDOWN_TICK_COUNT = 60;
 
   private static final class FormerLeader {
     int ageTicks;
@@ -41,6 +42,15 @@ final class LostLeaderTracker {
         listSilentNames(ANNOUNCEMENT_TICK_COUNT).isEmpty()
             ? Math.max(0, cooldownTicks - 1)
             : COOLDOWN_TICK_COUNT;
+  }
+
+  /** A client also reroutes the commands for a former leader whose address is no longer listed. */
+  void checkAddresses(List<MemberAddress> publishedMembers, List<MemberAddress> members) {
+    if (publishedMembers.stream()
+        .anyMatch(
+            member -> formerLeaders.containsKey(member.name()) && !members.contains(member))) {
+      cooldownTicks = COOLDOWN_TICK_COUNT;
+    }
   }
 
   LostLeaders getLostLeaders() {

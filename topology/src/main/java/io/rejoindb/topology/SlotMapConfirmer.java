@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,13 @@ final class SlotMapConfirmer {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final int FALLBACK_GROUPS_PER_RETRY = 3;
 
-  /** A request, for which only the answers to {@code firstSequence} and later rounds count. */
-  private record Waiter(long firstSequence, Consumer<Boolean> onFinished) {}
+  /**
+   * A request, for which only the answers to {@code firstSequence} and later rounds count.
+   *
+   * @param viewGroups the groups that must also answer themselves
+   */
+  private record Waiter(
+      long firstSequence, Set<GroupId> viewGroups, Consumer<Boolean> onFinished) {}
 
   private final Topology topology;
   private final GossipHost host;
@@ -62,8 +68,8 @@ final class SlotMapConfirmer {
   }
 
   /** Passes the result to {@code onFinished} in a later task, within {@link #TIMEOUT}. */
-  void confirmSlotMap(Consumer<Boolean> onFinished) {
-    Waiter waiter = new Waiter(sequence + 1, onFinished);
+  void confirmSlotMap(Set<GroupId> viewGroups, Consumer<Boolean> onFinished) {
+    Waiter waiter = new Waiter(sequence + 1, viewGroups, onFinished);
     waiters.add(waiter);
     host.schedule(TIMEOUT, () -> expireWaiter(waiter));
     if (!isRoundScheduled) {
@@ -88,7 +94,10 @@ final class SlotMapConfirmer {
   private void startRound() {
     isRoundScheduled = false;
     long roundSequence = ++sequence;
-    askLeaders(Stream.concat(Stream.of(topology.getOwnGroup()), streamOmittedGroups()));
+    askLeaders(
+        Stream.concat(
+            Stream.concat(Stream.of(topology.getOwnGroup()), streamOmittedGroups()),
+            waiters.stream().flatMap(waiter -> waiter.viewGroups().stream())));
     host.schedule(RETRY_INTERVAL, () -> retryRound(roundSequence));
   }
 
@@ -162,13 +171,25 @@ final class SlotMapConfirmer {
         answer.group(),
         answer,
         (stored, received) -> stored.sequence() > received.sequence() ? stored : received);
-    while (!waiters.isEmpty() && isConfirmedBy(listAnswers(waiters.getFirst().firstSequence()))) {
-      waiters.removeFirst().onFinished().accept(true);
-    }
+    Map<Long, Boolean> resultsBySequence = new HashMap<>();
+    Predicate<Waiter> isConfirmed =
+        waiter ->
+            resultsBySequence.computeIfAbsent(
+                    waiter.firstSequence(), first -> isConfirmedBy(listAnswers(first)))
+                && hasAllViews(waiter);
+    List<Waiter> confirmedWaiters = waiters.stream().filter(isConfirmed).toList();
+    waiters.removeIf(isConfirmed);
+    confirmedWaiters.forEach(waiter -> waiter.onFinished().accept(true));
     if (waiters.isEmpty()) {
       answers.clear();
       closeLinks(topology.findLastLeader(topology.getOwnGroup()));
     }
+  }
+
+  private boolean hasAllViews(Waiter waiter) {
+    return waiter.viewGroups().stream()
+        .map(answers::get)
+        .allMatch(answer -> answer != null && answer.sequence() >= waiter.firstSequence());
   }
 
   private List<OwnershipAnswer> listAnswers(long firstSequence) {

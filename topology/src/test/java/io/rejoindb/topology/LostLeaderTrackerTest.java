@@ -30,7 +30,7 @@ class LostLeaderTrackerTest {
     assertThat(runTicks(1, FORMER)).isEqualTo(ANNOUNCED);
     assertThat(runTicks(1, FORMER)).isEqualTo(OMITTED);
     assertThat(runTicks(57, FORMER)).isEqualTo(OMITTED);
-    assertThat(runTicks(4, FORMER)).isEqualTo(ANNOUNCED);
+    assertThat(runTicks(59, FORMER)).isEqualTo(ANNOUNCED);
     assertThat(runTicks(1, FORMER)).isEqualTo(LostLeaders.NONE);
   }
 
@@ -48,6 +48,17 @@ class LostLeaderTrackerTest {
 
     assertThat(tracker.getLostLeaders()).isEqualTo(ANNOUNCED);
     assertThat(runTicks(3, FORMER)).isEqualTo(OMITTED);
+  }
+
+  @Test
+  void announcesANewAddressOnlyOfAFormerLeader() {
+    tracker.inheritView(createView(FORMER, LostLeaders.NONE));
+
+    tracker.checkAddresses(createView(OTHER, LostLeaders.NONE).members(), List.of());
+    assertThat(tracker.getLostLeaders()).isEqualTo(LostLeaders.NONE);
+
+    tracker.checkAddresses(createView(FORMER, LostLeaders.NONE).members(), List.of());
+    assertThat(tracker.getLostLeaders()).isEqualTo(ANNOUNCED);
   }
 
   @Test

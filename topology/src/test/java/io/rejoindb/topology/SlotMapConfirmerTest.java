@@ -16,6 +16,7 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,10 +45,50 @@ class SlotMapConfirmerTest {
     electLeaders(0);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
 
-    getLeader(0).agent.confirmSlotMap(result::complete);
+    getLeader(0).agent.confirmSlotMap(Set.of(), result::complete);
     network.advanceTime(Duration.ZERO);
 
     assertThat(result).isCompletedWithValue(true);
+  }
+
+  @Test
+  void fetchesAViewThatGossipHasNotDelivered() {
+    electLeaders(0, 1);
+    GroupId group = new GroupId(1);
+    GroupView known = seed.topology.findView(group);
+    LostLeaders lostLeaders = new LostLeaders(true, List.of());
+    getLeader(1)
+        .topology
+        .mergeView(
+            new GroupView(
+                group,
+                known.version() + 1,
+                1,
+                known.term(),
+                known.leader(),
+                known.members(),
+                known.claims(),
+                lostLeaders));
+    CompletableFuture<LostLeaders> result = new CompletableFuture<>();
+
+    seed.agent.confirmSlotMap(
+        Set.of(group), _ -> result.complete(seed.topology.getLostLeaders(group)));
+    network.advanceTime(Duration.ZERO);
+
+    assertThat(result).isCompletedWithValue(lostLeaders);
+  }
+
+  @Test
+  void requestForTheViewOfASilentLeaderFailsAndDelaysNoOther() {
+    electLeaders(0, 1);
+    getLeader(1).partitionId = 1;
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+
+    seed.agent.confirmSlotMap(Set.of(new GroupId(1)), result::complete);
+
+    assertThat(requestMap(Duration.ZERO)).isCompletedWithValue(true);
+    network.advanceTime(Duration.ofSeconds(1));
+    assertThat(result).isCompletedWithValue(false);
   }
 
   @Test
@@ -202,7 +243,7 @@ class SlotMapConfirmerTest {
 
   private CompletableFuture<Boolean> requestMap(Duration waitTime) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    seed.agent.confirmSlotMap(result::complete);
+    seed.agent.confirmSlotMap(Set.of(), result::complete);
     network.advanceTime(waitTime);
     return result;
   }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -88,9 +89,15 @@ public final class TopologyReplies {
 
   /**
    * Lettuce keeps the commands for a closed connection until it reopens, or its node is omitted.
+   * Every node is listed if a group beside {@code confirmedGroups} has a lost leader.
    */
-  public Reply getNodesWithoutLostLeaders() {
-    return nodesWithoutLostLeaders.getReply();
+  public Reply getNodesWithoutLostLeaders(Set<GroupId> confirmedGroups) {
+    boolean isConfirmed =
+        topology.getViews().stream()
+            .allMatch(view ->
+                view.lostLeaders().omittedNames().isEmpty()
+                    || confirmedGroups.contains(view.group()));
+    return isConfirmed ? nodesWithoutLostLeaders.getReply() : getNodes();
   }
 
   public String getOwnNodeId() {

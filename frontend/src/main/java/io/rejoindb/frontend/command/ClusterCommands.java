@@ -1,5 +1,7 @@
 package io.rejoindb.frontend.command;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.connection.session.Exchange;
@@ -11,6 +13,8 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -25,9 +29,10 @@ final class ClusterCommands {
 
   static List<LocalCommand<ClientState>> createCommands() {
     return List.of(
-        createTopologyCommand("cluster|slots", ClusterCommands::describeSlots),
+        createTopologyCommand("cluster|slots", client -> completedFuture(describeSlots(client))),
         createTopologyCommand(
-            "cluster|shards", client -> client.getContext().topologyReplies()::getShards),
+            "cluster|shards",
+            client -> completedFuture(client.getContext().topologyReplies()::getShards)),
         createTopologyCommand("cluster|nodes", ClusterCommands::describeNodes),
         LocalCommand.create(
             "cluster|info", 2, (client, _) -> describeCluster(client.getContext().topology())),
@@ -65,11 +70,14 @@ final class ClusterCommands {
     return splitsPipelines ? replies::getLeaderSlots : replies::getSlots;
   }
 
-  private static Supplier<Reply> describeNodes(ClientState client) {
+  private static CompletableFuture<Supplier<Reply>> describeNodes(ClientState client) {
     TopologyReplies replies = client.getContext().topologyReplies();
     return client.getProfile() == ClientProfile.LETTUCE
-        ? replies::getNodesWithoutLostLeaders
-        : replies::getNodes;
+        ? client
+            .getLettuceReroutes()
+            .confirmOmissions()
+            .thenApply(groups -> () -> replies.getNodesWithoutLostLeaders(groups))
+        : completedFuture(replies::getNodes);
   }
 
   private static Reply setReadOnly(ClientState client, boolean isReadOnly) {
@@ -85,7 +93,7 @@ final class ClusterCommands {
 
   /** A client that got too few groups would omit the others from SCAN and FLUSHALL. */
   private static LocalCommand<ClientState> createTopologyCommand(
-      String name, Function<ClientState, Supplier<Reply>> replySelector) {
+      String name, Function<ClientState, CompletableFuture<Supplier<Reply>>> replySelector) {
     return new LocalCommand<>(
         name,
         2,
@@ -97,18 +105,22 @@ final class ClusterCommands {
               return Exchange.ofReply(executeInTransaction(client, arguments));
             }
             FrontendContext context = client.getContext();
-            Supplier<Reply> slotMap = replySelector.apply(client);
             return Exchange.ofFutureReply(
                 context
                     .replica()
-                    .confirmSlotMap()
-                    .thenApply(isConfirmed ->
-                        isConfirmed ? getValidatedMap(context, slotMap) : UNCONFIRMED_MAP));
+                    .confirmSlotMap(Set.of())
+                    .thenCombine(
+                        replySelector.apply(client),
+                        (isConfirmed, slotMap) ->
+                            isConfirmed ? getValidatedMap(context, slotMap) : UNCONFIRMED_MAP));
           }
 
           @Override
           public Reply executeInTransaction(ClientState client, LocalArguments arguments) {
-            return getValidatedMap(client.getContext(), replySelector.apply(client));
+            FrontendContext context = client.getContext();
+            // Only the omissions of CLUSTER NODES can be pending.
+            return getValidatedMap(
+                context, replySelector.apply(client).getNow(context.topologyReplies()::getNodes));
           }
         });
   }

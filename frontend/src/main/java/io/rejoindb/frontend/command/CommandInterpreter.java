@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommandInterpreter {
   private static final String WATCH = CommandSpecs.WATCH.getName();
 
+  private final Connection connection;
   private final ClientState client;
   private final LocalInterpreter<ClientState> local;
   private final WaitInterpreter waits;
@@ -41,7 +42,7 @@ public final class CommandInterpreter {
 
   public CommandInterpreter(
       Connection connection, ClientState client, BooleanSupplier hasUnfinishedRequests) {
-
+    this.connection = connection;
     this.hasUnfinishedRequests = hasUnfinishedRequests;
     this.client = client;
     local = new LocalInterpreter<>(ReplicaCommands.TABLE, client);
@@ -99,7 +100,7 @@ public final class CommandInterpreter {
       return local.refuseCommand(delayError);
     }
     int slot = command.computeSlot(arguments);
-    Reply groupError = client.getLettuceReroutes().checkCommand(client.getProfile(), command, slot);
+    Reply groupError = client.getLettuceReroutes().checkCommand(client.getProfile(), slot);
     if (groupError != null) {
       return local.rejectCommand(groupError);
     }
@@ -133,6 +134,12 @@ public final class CommandInterpreter {
       return new RecordExchange(request, (reply, _) -> mapper.apply(reply));
     }
     RecordExchange exchange = new RecordExchange(request);
+    var replyCheck =
+        client.getLettuceReroutes().checkKeysCommand(client.getProfile(), command, arguments);
+    if (replyCheck != null) {
+      exchange.setReplyCheck(replyCheck);
+      var _ = replyCheck.thenRun(() -> connection.execute(connection::advance));
+    }
     // A router waits with RJ.WAIT, since its other requests share the connection.
     return command.hasFlag(CommandFlag.BLOCKING) && !client.isRouter()
         ? waits.startBlocking(command, arguments, exchange)

@@ -1,9 +1,18 @@
 package io.rejoindb.frontend.library;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.request.Request;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.topology.GroupView;
 import io.rejoindb.topology.Topology;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It moves them to its default connection, which leads to an arbitrary node, starts with {@code
  * CLUSTER MYID}, and never carries a key. But the {@code KEYS} of version 6 goes to the owner of
- * its pattern's slot, where it looks like any other.
+ * its pattern's slot, where it looks like any other. That group asks the leaders of all others
+ * whether they have omitted a node, and a slot map has only the omissions that such a leader has
+ * just confirmed. So the delay of gossip does not matter.
  */
 public final class LettuceReroutes {
   private static final Reply UNKNOWN_GROUP_ERROR =
@@ -23,14 +34,18 @@ public final class LettuceReroutes {
   private static final Reply REROUTED_KEYS_ERROR =
       Reply.error(
           "ERR Lettuce may have rerouted this KEYS from another group's lost leader;"
-              + " use SCAN, or repeat the call in a minute");
+              + " use SCAN, or repeat the call in two minutes");
 
   private final Topology topology;
+  private final Function<Set<GroupId>, CompletableFuture<Boolean>> viewFetcher;
   private boolean hasRequestedNodeId;
   private boolean hasSentKey;
 
-  public LettuceReroutes(Topology topology) {
+  /** {@code viewFetcher} returns whether the leaders of its groups have supplied their views. */
+  public LettuceReroutes(
+      Topology topology, Function<Set<GroupId>, CompletableFuture<Boolean>> viewFetcher) {
     this.topology = topology;
+    this.viewFetcher = viewFetcher;
   }
 
   public void recordNodeIdRequest() {
@@ -38,15 +53,49 @@ public final class LettuceReroutes {
   }
 
   /** Records a data command for {@code slot}, and returns an error if its group is unknown. */
-  public @Nullable Reply checkCommand(ClientProfile profile, CommandSpec command, int slot) {
+  public @Nullable Reply checkCommand(ClientProfile profile, int slot) {
     hasSentKey |= slot != Request.NO_SLOT;
-    if (profile != ClientProfile.LETTUCE || slot != Request.NO_SLOT) {
+    return profile == ClientProfile.LETTUCE
+            && hasRequestedNodeId
+            && !hasSentKey
+            && topology.listGroups().size() > 1
+        ? UNKNOWN_GROUP_ERROR
+        : null;
+  }
+
+  /** Returns null unless the command may be a rerouted {@code KEYS}, and else its error, if any. */
+  public @Nullable CompletableFuture<Optional<Reply>> checkKeysCommand(
+      ClientProfile profile, CommandSpec command, byte[][] arguments) {
+    if (profile != ClientProfile.LETTUCE || !command.getName().equals("keys")) {
       return null;
     }
-    if (hasRequestedNodeId && !hasSentKey && topology.listGroups().size() > 1) {
-      return UNKNOWN_GROUP_ERROR;
+    int patternSlot = HashSlots.computeSlot(arguments[1]);
+    Set<GroupId> otherGroups =
+        topology.listGroups().stream()
+            .filter(group -> !group.equals(topology.getOwnGroup()))
+            .collect(toSet());
+    if (otherGroups.isEmpty()
+        || !(topology.hasOwnedSlot(patternSlot) || topology.acceptsSlot(patternSlot))) {
+      return null;
     }
-    return command.getName().equals("keys") && isOtherGroupRerouting() ? REROUTED_KEYS_ERROR : null;
+    return viewFetcher
+        .apply(otherGroups)
+        .thenApply(hasViews ->
+            hasViews && !isOtherGroupRerouting()
+                ? Optional.empty()
+                : Optional.of(REROUTED_KEYS_ERROR));
+  }
+
+  /** Returns the groups whose lost leaders a slot map may omit now. */
+  public CompletableFuture<Set<GroupId>> confirmOmissions() {
+    Set<GroupId> groups =
+        topology.getViews().stream()
+            .filter(view -> !view.lostLeaders().omittedNames().isEmpty())
+            .map(GroupView::group)
+            .collect(toSet());
+    return groups.isEmpty()
+        ? CompletableFuture.completedFuture(groups)
+        : viewFetcher.apply(groups).thenApply(hasViews -> hasViews ? groups : Set.of());
   }
 
   private boolean isOtherGroupRerouting() {

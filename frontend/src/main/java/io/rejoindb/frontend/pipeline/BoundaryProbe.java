@@ -54,7 +54,10 @@ final class BoundaryProbe {
     failsResends = hasPendingResends();
   }
 
-  /** Takes an {@code ASKING} that is being interpreted. Returns whether a blocked request has got it. */
+  /**
+   * Takes an {@code ASKING} that is being interpreted. Returns whether a blocked request has got
+   * it.
+   */
   boolean recordAsking() {
     isAskingExchange = true;
     probedSlot = Request.NO_SLOT;

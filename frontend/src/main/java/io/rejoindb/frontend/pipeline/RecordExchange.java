@@ -9,6 +9,7 @@ import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.routing.RequestRouter;
 import io.rejoindb.resp.Reply;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordExchange extends RequestExchange implements RequestRouter.Exchange {
   private final Request request;
   private @Nullable RequestService service;
+  private @Nullable CompletableFuture<Optional<Reply>> replyCheck;
 
   private boolean isInTransaction;
   private boolean isLastOfPipeline;
@@ -32,6 +34,19 @@ public final class RecordExchange extends RequestExchange implements RequestRout
   /** Sets the service that executes the request, and reads its streamed reply. */
   public void setService(RequestService executingService) {
     service = executingService;
+  }
+
+  /** Sets a check that the reply waits for, and whose result replaces it. */
+  public void setReplyCheck(CompletableFuture<Optional<Reply>> check) {
+    replyCheck = check;
+  }
+
+  /** Returns what replaces {@code reply}, or null until its check has finished. */
+  public @Nullable Reply checkReply(Reply reply) {
+    if (replyCheck == null || reply instanceof Reply.SimpleError) {
+      return reply;
+    }
+    return replyCheck.isDone() ? replyCheck.resultNow().orElse(reply) : null;
   }
 
   /** Gives the request the next number of {@code sequence}. */

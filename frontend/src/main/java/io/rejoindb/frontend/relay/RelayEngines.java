@@ -13,7 +13,9 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's routing engines for relayed requests, which are created on first use. Thread-safe. */
+/**
+ * A replica's routing engines for relayed requests, which are created on first use. Thread-safe.
+ */
 public final class RelayEngines {
   /** Covers an election, and ends before the shortest socket timeout that the manual allows. */
   private static final Duration TIMEOUT = Duration.ofMillis(2_500);
@@ -39,7 +41,8 @@ public final class RelayEngines {
     factory = current;
     return enginesByLoop.computeIfAbsent(
         loop,
-        _ -> new LoopEngines(current, current.createHost(loop, EpollSocketChannel.class), settings));
+        _ ->
+            new LoopEngines(current, current.createHost(loop, EpollSocketChannel.class), settings));
   }
 
   public synchronized void closeRevokedEngines(PasswordHashes hashes) {

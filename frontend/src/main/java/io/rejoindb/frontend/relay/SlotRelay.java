@@ -152,7 +152,9 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
     }
   }
 
-  /** Returns null for a request that waits or watches in this process, or that a gateway refuses. */
+  /**
+   * Returns null for a request that waits or watches in this process, or that a gateway refuses.
+   */
   private @Nullable ClientRequest planRequest(Request request) {
     List<byte[][]> commands = request.listCommands();
     if (commands.isEmpty() || request.getKeySlot() == Request.NO_SLOT) {
@@ -169,7 +171,8 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
       byte[][] words = commands.getFirst();
       CommandSpec spec = createInvocation(words).spec();
       boolean mayBlock =
-          spec.hasFlag(CommandFlag.BLOCKING) && BlockingCall.parse(spec, words).timeoutMillis() >= 0;
+          spec.hasFlag(CommandFlag.BLOCKING)
+              && BlockingCall.parse(spec, words).timeoutMillis() >= 0;
       return mayBlock ? null : planner.planCommand(spec, words);
     } catch (CommandException _) {
       return null;

@@ -62,7 +62,7 @@ public final class ClientState
     readRedirects = new ReadRedirects(context.topology());
     groupRedirects = new GroupRedirects(context.topology());
     deliveryDelay = new DeliveryDelay(context, session.getCreationNanos());
-    lettuceReroutes = new LettuceReroutes(context.topology());
+    lettuceReroutes = new LettuceReroutes(context.topology(), context.replica()::confirmSlotMap);
   }
 
   @Override

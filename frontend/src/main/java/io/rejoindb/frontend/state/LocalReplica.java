@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.state;
 
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.port.StandbyHint;
@@ -8,6 +9,7 @@ import io.rejoindb.records.keyspace.SlotSizes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,11 @@ public interface LocalReplica {
     return true;
   }
 
-  /** Returns whether leaders confirm that the slot map omits no owner. It never fails. */
-  default CompletableFuture<Boolean> confirmSlotMap() {
+  /**
+   * Returns whether leaders confirm that the slot map omits no owner, and those of {@code
+   * viewGroups} have supplied their current views. It never fails.
+   */
+  default CompletableFuture<Boolean> confirmSlotMap(Set<GroupId> viewGroups) {
     return CompletableFuture.completedFuture(true);
   }
 

@@ -3,6 +3,7 @@ package io.rejoindb.server.lifecycle;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.Settings;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.ServingSession;
@@ -16,10 +17,10 @@ import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.store.state.GroupState;
 import io.rejoindb.topology.Gossip;
-import io.rejoindb.consensus.model.GroupFormat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,8 @@ record NodeReplica(NodeHandle node, GroupId group, Gossip gossip) implements Loc
   }
 
   @Override
-  public CompletableFuture<Boolean> confirmSlotMap() {
-    return gossip.confirmSlotMap();
+  public CompletableFuture<Boolean> confirmSlotMap(Set<GroupId> viewGroups) {
+    return gossip.confirmSlotMap(viewGroups);
   }
 
   @Override

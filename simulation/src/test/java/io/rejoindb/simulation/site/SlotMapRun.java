@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Clients ask random seeds for the slot map, while groups are emptied and refilled and replicas
@@ -120,19 +121,21 @@ public final class SlotMapRun {
   private void requestMap(SiteReplica seed) {
     List<SlotOwnership> before = List.copyOf(ownerships);
     seed.getAgent()
-        .confirmSlotMap(isConfirmed -> {
-          confirmedCount += isConfirmed ? 1 : 0;
-          for (GroupId group : layout.getGroups()) {
-            SlotOwnership current = ownerships.get(group.value());
-            boolean hasKeptSlot =
-                before.get(group.value()).assignments().stream()
-                    .anyMatch(kept -> kept.isOwned() && current.assignments().contains(kept));
-            hasOmittedGroup |=
-                isConfirmed
-                    && hasKeptSlot
-                    && !seed.getTopology().getSlotMap().getOwners().contains(group);
-          }
-        });
+        .confirmSlotMap(
+            Set.of(),
+            isConfirmed -> {
+              confirmedCount += isConfirmed ? 1 : 0;
+              for (GroupId group : layout.getGroups()) {
+                SlotOwnership current = ownerships.get(group.value());
+                boolean hasKeptSlot =
+                    before.get(group.value()).assignments().stream()
+                        .anyMatch(kept -> kept.isOwned() && current.assignments().contains(kept));
+                hasOmittedGroup |=
+                    isConfirmed
+                        && hasKeptSlot
+                        && !seed.getTopology().getSlotMap().getOwners().contains(group);
+              }
+            });
   }
 
   private boolean hasLeader(int group) {
