@@ -166,7 +166,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public @Nullable Reply pollLeadingMessage(Exchange head) {
-    return head instanceof RecordExchange ? client.pollWatermarkMessage() : null;
+    return client.pollWatermarkMessage(head instanceof RecordExchange);
   }
 
   @Override

@@ -117,6 +117,15 @@ final class MessageReader {
     }
   }
 
+  /** After a rollback, a position stands for other entries. The next reader starts without any. */
+  private void takeReply(Reply reply, Runnable handler) {
+    if (!isClosed && hasCode(reply, "ROLLEDBACK")) {
+      engine.clearWatermarks();
+      listener.onGap();
+    }
+    runUnlessClosed(handler);
+  }
+
   private void runTick() {
     schedule(TICK_NANOS, this::runTick);
     readersByGroup.values().forEach(GroupReader::read);
@@ -171,7 +180,7 @@ final class MessageReader {
             slot,
             false,
             reply ->
-                runUnlessClosed(() -> {
+                takeReply(reply, () -> {
                   searchedGroups.remove(groupHint);
                   MessageStart start =
                       reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
@@ -205,7 +214,7 @@ final class MessageReader {
         slot,
         groupId,
         reply ->
-            runUnlessClosed(() -> {
+            takeReply(reply, () -> {
               if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
                 handoffNanosByGroup.remove(groupId);
               } else if (reply instanceof Reply.SimpleError
@@ -330,7 +339,7 @@ final class MessageReader {
               encodeWord(wakeId)),
           slot,
           groupId,
-          reply -> runUnlessClosed(() -> finishRead(startNanos, reply)));
+          reply -> takeReply(reply, () -> finishRead(startNanos, reply)));
     }
 
     private void finishRead(long startNanos, Reply reply) {
@@ -339,9 +348,7 @@ final class MessageReader {
       if (isRemoved && isDrained) {
         engine.removeWaiter(wakeId);
         readersByGroup.remove(groupId);
-      } else if (isRemoved
-          || hasCode(reply, MessageBatch.GAP_CODE)
-          || hasCode(reply, "ROLLEDBACK")) {
+      } else if (isRemoved || hasCode(reply, MessageBatch.GAP_CODE)) {
         listener.onGap();
       } else if (reply instanceof Reply.SimpleError) {
         // A ballot may give its slots to another group while it is down.

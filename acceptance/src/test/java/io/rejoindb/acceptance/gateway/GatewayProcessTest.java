@@ -19,6 +19,7 @@ import io.rejoindb.testbed.cluster.Launcher;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.transport.TestCertificates;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -97,10 +98,7 @@ class GatewayProcessTest {
     LocalCluster cluster = startCluster(1, Cli.getLauncher());
     ServerProcess gateway = cluster.startGateway("--timeout=1m");
     TextConnection client = connect(gateway);
-    for (MemberName member : cluster.getLocalNames()) {
-      Path copy = cluster.getVolumes().copyVolume(cluster.getProcess(member));
-      cluster.getVolumes().attachVolume(member, copy);
-    }
+    attachCopiesOfVolumes(cluster);
     assertThat(client.call("SET b lost")).isEqualTo("OK");
     cluster.killAll();
     cluster.startAll();
@@ -116,6 +114,39 @@ class GatewayProcessTest {
     assertThat(operator.call("RJ.ACCEPTLOSS")).isEqualTo("OK");
 
     assertThat(client.call("EXISTS b")).isEqualTo("0");
+  }
+
+  /** The first messages after the rollback have log indexes that the gateway has already read. */
+  @Test
+  void subscriberIsClosedAfterARollbackAndCanSubscribeAgain() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    ServerProcess gateway = cluster.startGateway();
+    TextConnection subscriber = connect(gateway);
+    subscriber.call("SUBSCRIBE a");
+    attachCopiesOfVolumes(cluster);
+    TextConnection publisher = connect(gateway);
+    for (int count = 0; count < 100; count++) {
+      publisher.call("PUBLISH a lost");
+      assertThat(subscriber.readReply()).isEqualTo("[message, a, lost]");
+    }
+
+    cluster.killAll();
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+
+    assertThatThrownBy(subscriber::readReply).isInstanceOf(EOFException.class);
+    TextConnection nextSubscriber = connect(gateway);
+    assertThat(nextSubscriber.call("SUBSCRIBE a")).isEqualTo("[subscribe, a, 1]");
+    connect(cluster.startGateway()).call("PUBLISH a new");
+    assertThat(nextSubscriber.readReply()).isEqualTo("[message, a, new]");
+  }
+
+  /** Each member starts on its copy the next time. */
+  private static void attachCopiesOfVolumes(LocalCluster cluster) throws Exception {
+    for (MemberName member : cluster.getLocalNames()) {
+      Path copy = cluster.getVolumes().copyVolume(cluster.getProcess(member));
+      cluster.getVolumes().attachVolume(member, copy);
+    }
   }
 
   @Test

@@ -1,5 +1,12 @@
 package io.rejoindb.frontend.command;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.connection.session.Exchange;
+import io.rejoindb.frontend.pipeline.RecordExchange;
+import io.rejoindb.records.request.Request;
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
 import io.rejoindb.commands.syntax.Arguments;
@@ -29,6 +36,7 @@ final class MessageCommands {
   private static final Reply NOT_READY = Reply.error("NOTAPPLIED no leader has these messages yet");
   private static final Reply GAP =
       Reply.error(MessageBatch.GAP_CODE + " the messages after that position are no longer known");
+  private static final byte[][] PROBE = {"DBSIZE".getBytes(US_ASCII)};
   private static final int MAX_WAKE_ID_LENGTH = 64;
 
   private MessageCommands() {}
@@ -45,17 +53,32 @@ final class MessageCommands {
   }
 
   private static LocalCommand<ClientState> createCommand(String name, int arity, Handler handler) {
-    return LocalCommand.create(
+    return new LocalCommand<>(
         "rj.messages|" + name,
         arity,
         LocalCommand.Kind.NO_TRANSACTION,
         (client, words) -> {
-          try {
-            return routeCommand(client, new Arguments("rj.messages", words.values()), handler);
-          } catch (CommandException failure) {
-            return failure.toReply();
+          client.markReadingMessages();
+          Arguments arguments = new Arguments("rj.messages", words.values());
+          if (client.getSessionCheck().hasPassed() || findServingState(client) == null) {
+            return Exchange.ofReply(executeCommand(client, arguments, handler));
           }
+          // Only a request has the reader's watermark checked, which shows a rollback.
+          return new RecordExchange(
+              Request.of(requireNonNull(CommandSpecs.find(PROBE[0])), PROBE, Request.NO_SLOT),
+              (reply, _) ->
+                  reply instanceof Reply.SimpleError
+                      ? reply
+                      : executeCommand(client, arguments, handler));
         });
+  }
+
+  private static Reply executeCommand(ClientState client, Arguments arguments, Handler handler) {
+    try {
+      return routeCommand(client, arguments, handler);
+    } catch (CommandException failure) {
+      return failure.toReply();
+    }
   }
 
   /** A negative group stands for the owner of the key. */

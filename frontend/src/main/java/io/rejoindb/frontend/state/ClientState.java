@@ -48,6 +48,7 @@ public final class ClientState
   private boolean followsStandby;
   private boolean acceptsFeedProgress;
   private boolean hasForwardedRequest;
+  private boolean isReadingMessages;
 
   public ClientState(
       Connection connection, FrontendContext context, BooleanSupplier hasHeldRequests) {
@@ -141,9 +142,16 @@ public final class ClientState
     }
   }
 
-  /** Returns the watermark that must precede the next reply to a request, or null. */
-  public @Nullable Reply pollWatermarkMessage() {
-    return watermarkPusher != null && sessionCheck.hasPassed()
+  /** Records an {@code RJ.MESSAGES}, whose reply depends on a position although it is local. */
+  public void markReadingMessages() {
+    isReadingMessages = true;
+  }
+
+  /** Returns the watermark that must precede the next reply, or null. */
+  public @Nullable Reply pollWatermarkMessage(boolean isForRequest) {
+    return watermarkPusher != null
+            && (isForRequest || isReadingMessages)
+            && sessionCheck.hasPassed()
         ? watermarkPusher.pollMessage()
         : null;
   }
