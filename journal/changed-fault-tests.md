@@ -586,3 +586,13 @@ The mutant "a replacement keeps its name" of `ControllerMutationTest` no longer 
 It runs in a new scenario, in which the machine returns erased, and must fail with the same violation. The old scenario is unchanged. The controller's simulation now activates format 6 after `init`, as the command does.
 `ServerProcessTest.oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll` made its split by that eviction. Its duplicate now starts on an outdated copy instead of an empty volume; the later steps and the assertions are the same.
 | `SeedRunner` | A seed's two minutes are CPU time. Seeds 45000003 and 45000010 of 83380723 exceeded them in wall time, at idle priority on a saturated machine, and converge in a replay of 10 s. | As strict about the simulated code: an endless loop fails, at most one period later, and so does a thread that is blocked or has not run for two minutes. |
+
+## The relay for ioredis
+
+These await a second reader. [client-profiles](client-profiles.md#fifth-decision-a-relay-and-a-redirection-only-behind-a-proof) gives the reasons.
+
+| Test | Change |
+| --- | --- |
+| `PipelineOrderTest.ioredisGetsTheRestOfItsPipelineRedirectedAndKeepsItsConnection` | It stated the rule that had the hole: an execution after a pause. Its replacement expects errors until `ASKING`, and the same results afterwards. |
+| `auto-pipeline-after-move.js` | The relay made this expected failure pass, because no `MOVED` changed the slot map. The library's fault remains, so the script now refreshes the map itself. |
+| `LostLeaderTrackerTest.announcesAnOmissionBeforeItStartsAndAfterItEnds` | Stricter: the announcement must last 60 ticks instead of 5. |

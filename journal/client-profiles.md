@@ -116,7 +116,7 @@ So did five asyncio processes with 2 to 16 callers and one of ioredis, in one ru
 
 `StockClientsTest` has a stalled pipeline of each library. The tests of `PipelineOrderTest` that expected `ASK` three times and then a close, or an execution after a refusal of ioredis, were replaced: they stated the old rules.
 
-## What remains
+## A slot that arrives during a stall
 
 Group A redirects the write w1 of ioredis to group B, and then gets the slot. After a silence, w2 arrives on the same connection. In run 1, B has executed w1, and w2 is a new call.
 In run 2, w2 is the stalled rest of w1's pipeline, and w1's resend is still on its way. A has the same bytes at the same times, and no role has changed. Run 1 occurs in each rebalance, since one `MOVED` sends a whole range to the target.
@@ -136,7 +136,34 @@ The last two only move the stall. Once any replica has redirected two writes of 
 behind any `ASKING`. If that replica redirects the first and then gets the slot, it faces the same two runs, and no command can tell them apart.
 
 So one policy has no hole: to redirect only the first write of a slot, and fail all others until `ASKING`. It fails most calls in flight in every slot move, where release 0.2.0 and the manual promise none, and was not built.
-The gateway hides the move instead. `PipelineOrderTest.pipelineOfIoredisGetsNoHoleIfItsSlotArrivesDuringAPause` is the expected failure.
+The gateway hides the move instead. `PipelineOrderTest.pipelineOfIoredisGetsNoHoleIfItsSlotArrivesDuringAPause` was the expected failure.
 
 A language model that wrote none of this found no way to tell the two runs apart once w1 has been redirected, but it found a second policy without a hole, on paper: A never redirects such a connection, and relays all its commands in order, as a gateway does.
 That fails no call in an ordinary move. It costs a second hop and A's CPU time until the library reloads its slot map for another reason, which may be never, so the remaining case is a trade-off and not a limit.
+
+## Fifth decision: a relay, and a redirection only behind a proof
+
+That second policy was built. `SlotRelay` gives the request to the gateway's `Sequencer`, on the connection's own event loop, so order, tokens and memory limits exist once.
+Requests of the own group go on beside it. One waits only for relayed requests of its slot, or for all if it has no key. The exception by which a pause ended a slot's redirection is deleted.
+
+The library must still learn the owner. Otherwise its scans omit a new group, and after a lost connection it sends that group's commands to random primaries for ever.
+
+| How it learns | Verdict |
+| --- | --- |
+| Only from its periodic refresh | Off by default |
+| A push message | Version 6.2 has `MOVING` for one endpoint, and none for slots |
+| `CLUSTERDOWN`, after which it resends a whole pipeline | The server still cannot find the pipeline's end, and a partly executed one fails |
+| `MOVED` for a read with nothing behind it in the buffer | A stalled write behind it is relayed, and the resent read sees it. Writers never learn. |
+| `MOVED` once the map has been stable for 10 s, and an error if the slot returns | No hole, but a client with default settings fails calls when a cluster shrinks again |
+| **`ASK` to this replica for the slot's requests until `ASKING`, and `MOVED` for the last resend** | Chosen. The earlier resends are relayed, so only one command is redirected, and nothing of its pipeline follows it. |
+
+Only the last was built. It starts after 2 s of relaying in an unchanged topology. So a client with the manual's refresh never risks the unhandled rejection, and the singly resent commands of a leader change are relayed, not probed.
+It skips a pipeline with a transaction, whose writes the library does not resend.
+
+A follower redirects such a request to its own leader. A first plan kept its direct `MOVED`, but then a pipeline that mixes both kinds of slots would have sent one slot's commands along two paths.
+
+**Costs.** Relayed slots have no order among each other, which a move never promised. `CommandOrder.CONNECTION` would keep it at about 500 commands per second, which a second of a busy client's traffic takes a minute to drain.
+A group without a leader delays the replies of a connection that relays to it by up to 2.5 s. `WATCH` and blocking commands have state in this process, so they are redirected, and without a proof they fail once if their slot returns.
+The simulator has no model of ioredis. It runs the sequencer and the engine, but not `SlotRelay`.
+
+`StockClientsTest.ioredisKeepsItsOrderWithoutAnErrorWhileItsSlotLeavesAndReturns` has the stall with the real library, before and behind the `ASK`.

@@ -45,6 +45,13 @@ A later run of 400 seeds closed 102 of 877 subscriptions, in 48 gaps. No buffer 
 The second needs a recent flush or snapshot, because a restart applies the later entries again. On real processes, a subscriber survived four restarts of its whole group, each right after a write.
 Storing the index and time of the last message would avoid both in a group without recent messages. That is not built.
 
+## A rollback of the whole group
+
+A reader's position is a log index, which stands for another entry after a rollback. The reader waited until the log had passed it, and so skipped the first new messages without closing anyone.
+That is beyond the fault bound, but the routing engine already detects it for requests. `RJ.MESSAGES` is answered locally, so it neither advanced the engine's watermark nor had it checked. It now does both,
+the check with one read on each new connection. On `ROLLEDBACK` the hub closes its subscribers and clears its watermarks, or no later subscription would succeed.
+The test is `GatewayProcessTest.subscriberIsClosedAfterARollbackAndCanSubscribeAgain`.
+
 ## Left out
 
 Keyspace notifications: none of the 24 checks of third-party software needs them. Annotations already mark deletions and expiries, so the buffer could derive those two events.

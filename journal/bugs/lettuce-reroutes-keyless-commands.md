@@ -30,3 +30,18 @@ A leader that gossip does not reach in that second, or only through release 0.2.
 
 Refusing only the first `KEYS` of a connection, or as many as it had answered, was rejected on paper: a call's own part and another call's rerouted one come in any order.
 `StockClientsTest.lettuceSendsAWriteForAKilledLeaderToItsSuccessor` is the test.
+
+**Third outcome.** No step waits for gossip now. A rerouted `KEYS` can reach only an owner of its pattern's slot. That group fetches the view of every other leader, with the request that confirms a slot map, and withholds the reply meanwhile.
+A replica with an old view could have omitted a leader long after the announcement, so `CLUSTER NODES` fetches the views with omissions too. The announcement now outlasts the omission by 60 s instead of 5, which is the library's default timeout.
+It also follows a new address of a former leader, if its successor knows the old one.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Omitting only after all groups have acknowledged | One group that is down would bring back the wait of 60 s |
+| Refusing `KEYS` at that owner always | It would never work with Lettuce 6, whose connections look like those of 7 but for the version |
+| Probing with `ASK` | Only the rerouted command follows it, and the legitimate one fails |
+| One group answers for all | Its reply then counts twice |
+
+The rerouted command has the same bytes as a legitimate one, so the announcement must end at some time. A client that delays the command by over a minute still gets the wrong keys.
+So does one that delays it through a second leader change of that group, whose new leader has not received the announcement, and one whose group restarts at new addresses without its last view.
+The tests are `LibraryRoutingTest.refusesAKeysCommandThatLettuceMayHaveReroutedBeforeGossipArrives`, `omitsALostLeaderForLettuceOnlyIfItsSuccessorAnswers` and `SlotMapConfirmerTest.fetchesAViewThatGossipHasNotDelivered`.

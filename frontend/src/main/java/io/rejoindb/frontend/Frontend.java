@@ -92,7 +92,9 @@ public final class Frontend {
             new HandoverState(new NettyTaskLoop(coreLoop)),
             messageHub,
             new RelayEngines(
-                engineFactoryCreator, options.workerLoopCount(), topology.getLayout().groupSize()),
+                engineFactoryCreator,
+                options.workerLoopCount() + 1,
+                topology.getLayout().groupSize()),
             new ResendDetector());
     port =
         new ClientPort(

@@ -180,16 +180,18 @@ final class MessageReader {
             slot,
             false,
             reply ->
-                takeReply(reply, () -> {
-                  searchedGroups.remove(groupHint);
-                  MessageStart start =
-                      reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
-                  if (start == null
-                      || !start.servedSlots().get(slot)
-                      || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
-                    scheduleSearch();
-                  }
-                }));
+                takeReply(
+                    reply,
+                    () -> {
+                      searchedGroups.remove(groupHint);
+                      MessageStart start =
+                          reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
+                      if (start == null
+                          || !start.servedSlots().get(slot)
+                          || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
+                        scheduleSearch();
+                      }
+                    }));
   }
 
   /** Starts to read a group that has got a slot after {@code sinceNanos}, and may have lost it. */
@@ -214,14 +216,17 @@ final class MessageReader {
         slot,
         groupId,
         reply ->
-            takeReply(reply, () -> {
-              if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
-                handoffNanosByGroup.remove(groupId);
-              } else if (reply instanceof Reply.SimpleError
-                  || !tryAddGroup(MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
-                schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
-              }
-            }));
+            takeReply(
+                reply,
+                () -> {
+                  if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
+                    handoffNanosByGroup.remove(groupId);
+                  } else if (reply instanceof Reply.SimpleError
+                      || !tryAddGroup(
+                          MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
+                    schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
+                  }
+                }));
   }
 
   /**
