@@ -158,7 +158,7 @@ The library must still learn the owner. Otherwise its scans omit a new group, an
 | **`ASK` to this replica for the slot's requests until `ASKING`, and `MOVED` for the last resend** | Chosen. The earlier resends are relayed, so only one command is redirected, and nothing of its pipeline follows it. |
 
 Only the last was built. It starts after 2 s of relaying in an unchanged topology. So a client with the manual's refresh never risks the unhandled rejection, and the singly resent commands of a leader change are relayed, not probed.
-It skips a pipeline with a transaction, whose writes the library does not resend.
+It skips a pipeline with a transaction, whose writes the library does not resend. The first form could give the `MOVED` to a resent transaction, which follows none: 20 calls failed in a run of 53,000 with eight moves.
 
 A follower redirects such a request to its own leader. A first plan kept its direct `MOVED`, but then a pipeline that mixes both kinds of slots would have sent one slot's commands along two paths.
 

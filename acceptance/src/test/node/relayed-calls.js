@@ -55,6 +55,20 @@ const scenarios = {
     return appendInStalledPipeline();
   },
 
+  /** The transaction arrives before ASKING, so it gets ASK too, and is the last resend. */
+  async transactionBehindAsk() {
+    await cluster.get('b');
+    await setTimeout(2_500);
+    const socket = getSocket(3300).pause();
+    const count = cluster.incr('b');
+    await setTimeout(200);
+    const results = cluster.multi().incr('b').exec();
+    socket.resume();
+    const output = `${await count} ${await results.then(([[, value]]) => value, String)}`;
+    await waitForMove();
+    return output;
+  },
+
   /** Only writes, until the library has learned of each move. */
   async learnOwner() {
     let count = 0;

@@ -274,7 +274,13 @@ class StockClientsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = ':',
-      value = {"stall: 1,2 12", "stallBehindAsk: 1,2 12", "learnOwner: OK", "blockingPop: x,y"})
+      value = {
+        "stall: 1,2 12",
+        "stallBehindAsk: 1,2 12",
+        "transactionBehindAsk: 1 2",
+        "learnOwner: OK",
+        "blockingPop: x,y"
+      })
   void ioredisKeepsItsOrderWithoutAnErrorWhileItsSlotLeavesAndReturns(
       String scenario, String expectedResult) throws Exception {
     LocalCluster cluster = startStableCluster();

@@ -104,8 +104,8 @@ public final class PipelineOrder {
   /** Whether a write has got an error that libraries report, so that no later one may be resent. */
   private boolean hasReportedRefusal;
 
-  /** Whether a request in a transaction has arrived since all replies were last sent. */
-  private boolean hasQueuedTransaction;
+  /** Whether a request in a transaction is in the latest input. It affects no order. */
+  private boolean hasReceivedTransaction;
 
   public PipelineOrder(
       Connection connection, RequestSequence sequence, Client client, ResendDetector resends) {
@@ -126,6 +126,7 @@ public final class PipelineOrder {
   }
 
   public void recordInput(int byteCount) {
+    hasReceivedTransaction = hasReceivedTransaction && !connection.getInput().isBetweenRequests();
     pauses.recordInput();
     burst.recordInput(byteCount);
   }
@@ -191,10 +192,11 @@ public final class PipelineOrder {
     if (getRefusalEnd() == RefusalEnd.NEXT_CALL) {
       resends.recordRequest(connection.getSession(), request.getRequest());
     }
-    hasQueuedTransaction =
-        request.isInTransaction()
-            || (hasQueuedTransaction && connection.getReplies().getQueuedCount() > 1);
-    return probe.recordRequest(request);
+    hasReceivedTransaction |= request.isInTransaction();
+    Reply error = probe.recordRequest(request);
+    // ioredis follows no MOVED in a pipeline that has both a transaction and ASKING.
+    request.setLastOfPipeline(request.isLastOfPipeline() && !hasReceivedTransaction);
+    return error;
   }
 
   /**
@@ -202,7 +204,7 @@ public final class PipelineOrder {
    * reports the {@code ASK} instead of following it if the pipeline also has a transaction.
    */
   public boolean canProbeSlot(RecordExchange request) {
-    return !hasQueuedTransaction
+    return !hasReceivedTransaction
         && connection.getInput().isBetweenRequests()
         && !probe.hasPendingResends()
         && !request.isLastOfPipeline()
