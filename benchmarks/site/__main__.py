@@ -8,6 +8,7 @@ from pathlib import Path
 import data
 import events
 import hook
+import monitor
 import usage
 from machine import Machine
 
@@ -23,6 +24,7 @@ COMMANDS = {
     "check-data": data.check_data,
     "usage": usage.print_usage,
     "floor": usage.print_floor,
+    "monitor": monitor.print_recording,
 }
 
 
@@ -54,7 +56,8 @@ def parse_options():
     add("--round-interval", type=float, default=45, help="rolling-restart: seconds for each member of a group")
     add("--random-order", action="store_true", help="rolling-restart: of each group's members, drawn from --seed")
     add("--data-mib", type=int, default=0, help="load-data, check-data: the size of each group's data")
-    add("--duration", type=float, default=20, help="pause, usage: seconds to pause or measure for")
+    add("--duration", type=float, default=20, help="pause, usage, monitor: seconds to pause or measure for")
+    add("--probe-port", type=int, default=11998, help="monitor: the first of two UDP ports, on all machines")
     return parser.parse_args()
 
 

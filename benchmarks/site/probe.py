@@ -1,6 +1,7 @@
 """Times bare round trips and syncs during a run, which shows the noise of the machines themselves."""
 
 import random
+import select
 import socket
 import struct
 import threading
@@ -9,8 +10,8 @@ import time
 from machine import sleep_until
 from usage import open_sync_file, read_cpu_seconds
 
-# A reply has the size of its request, and holds only the time of the machine that sends it.
-DATAGRAM = struct.Struct("!d1016x")
+# A reply has the size of its request. It holds the time of the machine that sends it, and the request's sequence number.
+DATAGRAM = struct.Struct("!dI1012x")
 TIMEOUT_SECONDS = 1
 SAMPLE_INTERVAL_SECONDS = 0.05
 CLOCK_SAMPLE_COUNT = 30
@@ -24,7 +25,8 @@ def start_responder(address):
     def answer_datagrams():
         while True:
             request, sender = responder.recvfrom(DATAGRAM.size)
-            responder.sendto(DATAGRAM.pack(time.time())[: len(request)], sender)
+            if len(request) == DATAGRAM.size:
+                responder.sendto(DATAGRAM.pack(time.time(), DATAGRAM.unpack(request)[1]), sender)
 
     threading.Thread(target=answer_datagrams, daemon=True).start()
 
@@ -42,6 +44,20 @@ def measure_clock_offset(address):
     samples = [(time.time(), fetch_time(address), time.time()) for _ in range(CLOCK_SAMPLE_COUNT)]
     send_time, remote_time, receive_time = min(samples, key=lambda sample: sample[2] - sample[0])
     return (send_time + receive_time) / 2 - remote_time
+
+
+def exchange_datagrams(start_time, end_time, interval_seconds, create_requests, handle_reply):
+    """Sends create_requests(step), a list of (datagram, address), at each step's due time, answered or not."""
+    step, step_count = 0, int((end_time - start_time) / interval_seconds)
+    with socket.socket(type=socket.SOCK_DGRAM) as client:
+        while step < step_count or time.time() < end_time + TIMEOUT_SECONDS:
+            due_time = start_time + step * interval_seconds if step < step_count else end_time + TIMEOUT_SECONDS
+            if select.select([client], [], [], max(0, due_time - time.time()))[0]:
+                handle_reply(client.recv(DATAGRAM.size))
+            elif step < step_count:
+                for datagram, address in create_requests(step):
+                    client.sendto(datagram, address)
+                step += 1
 
 
 def measure_noise(machine, addresses, start_time, end_time):
