@@ -25,7 +25,7 @@ class PendingRequest:
 
 
 class BareMember:
-    """Serves as leader and follower of this machine's groups, until the process exits."""
+    """Serves as leader and follower of this machine's groups."""
 
     def __init__(self, address, members_by_group, write_and_sync):
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
@@ -36,8 +36,14 @@ class BareMember:
         self.request_count = 0
         self.unsynced_acknowledgements = queue.SimpleQueue()
         self.sync_samples = []  # (start time, seconds)
-        for loop in (self.receive_messages, self.sync_blocks):
-            threading.Thread(target=loop, daemon=True).start()
+        self.sync_thread = threading.Thread(target=self.sync_blocks, daemon=True)
+        self.sync_thread.start()
+        threading.Thread(target=self.receive_messages, daemon=True).start()
+
+    def close(self):
+        """Returns after the last call of write_and_sync."""
+        self.unsynced_acknowledgements.put(None)
+        self.sync_thread.join()
 
     def receive_messages(self):
         while True:
@@ -71,6 +77,8 @@ class BareMember:
             batch = [self.unsynced_acknowledgements.get()]
             while not self.unsynced_acknowledgements.empty():
                 batch.append(self.unsynced_acknowledgements.get())
+            if None in batch:
+                return
             start_time = time.time()
             self.write_and_sync()
             self.sync_samples.append((start_time, time.time() - start_time))

@@ -6,8 +6,9 @@ import random
 import re
 import socket
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import closing
 from http.client import HTTPException
 from pathlib import Path
 
@@ -50,7 +51,7 @@ def read_cpu_ticks():
 def read_tcp_counters():
     names, values = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
     counters = dict(zip(names, map(int, values)))
-    return {name: counters[name] for name in ("ActiveOpens", "OutSegs", "RetransSegs")}
+    return {name: counters[name] for name in ("ActiveOpens", "RetransSegs")}
 
 
 class ProcessSampler:
@@ -61,9 +62,8 @@ class ProcessSampler:
         self.names = set(machine.list_names())
         self.previous_counters = {}
 
-    def find_label(self, process_id):
+    def find_label(self, arguments):
         """Returns a server's name, bench or gateway, or None for any other process."""
-        arguments = Path(f"/proc/{process_id}/cmdline").read_text(errors="replace").split("\0")
         labels = (self.names or {"bench", "gateway"}).intersection(arguments)
         return labels.pop() if labels and self.config_argument in arguments else None
 
@@ -82,20 +82,26 @@ class ProcessSampler:
             if growth[0]:
                 name = THREAD_NUMBER.sub("", Path(f"{directory}/comm").read_text().strip())
                 threads[name] = [total + value for total, value in zip(threads[name], growth)]
-        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-        return {"ticks": self.compute_growth(("ticks", process_id), list(map(int, fields[11:13]))), "threads": threads}
+        return {"ticks": self.read_ticks(process_id), "threads": threads}
+
+    def read_ticks(self, process_id):
+        fields = Path(f"/proc/{process_id}/stat").read_text(errors="replace").rpartition(")")[2].split()
+        return self.compute_growth(("ticks", process_id), list(map(int, fields[11:13])))
 
     def read_sample(self):
         """Returns the growth since the previous sample: user and system ticks of each process, and by thread name
-        the microseconds on a CPU, those in a run queue, and the time slices."""
-        processes = []
+        the microseconds on a CPU, those in a run queue, and the time slices. All else on the machine is only added up."""
+        processes, other_ticks = [], Counter()
         for process_id in filter(str.isdigit, os.listdir("/proc")):
             try:
-                if label := self.find_label(process_id):
+                command_line = Path(f"/proc/{process_id}/cmdline").read_text(errors="replace")
+                if label := self.find_label(command_line.split("\0")):
                     processes.append({"label": label, **self.read_process(process_id)})
+                else:
+                    other_ticks["other processes" if command_line else "kernel threads"] += sum(self.read_ticks(process_id))
             except (FileNotFoundError, ProcessLookupError):
                 continue
-        return {"processes": processes, "tcp": read_tcp_counters()}
+        return {"processes": processes, "other_ticks": other_ticks, "tcp": read_tcp_counters()}
 
 
 def fetch_metrics(machine):
@@ -116,7 +122,7 @@ def time_echoes(options, peers):
 
     def create_requests(step):
         durations.append([])
-        return [(probe.DATAGRAM.pack(0, step), peer) for peer in random.sample(peers, ECHO_PEER_COUNT)]
+        return [(probe.DATAGRAM.pack(0, step), peer) for peer in random.choices(peers, k=ECHO_PEER_COUNT)]
 
     def handle_reply(datagram):
         step = probe.DATAGRAM.unpack(datagram)[1]
@@ -155,11 +161,14 @@ def run_probes(options):
         if (group := parse_name(name)[1]) is not None:
             members_by_group[group].append((ip_addresses[host], options.probe_port + 1))
     servers = [(ip_address, options.probe_port) for ip_address in ip_addresses.values()]
-    peers = [server for host, server in zip(ip_addresses, servers) if host != machine.host]
+    peers = [server for host, server in zip(ip_addresses, servers) if host != machine.host] or servers
     machine.volume_directory.mkdir(parents=True, exist_ok=True)
-    with open_sync_file(machine) as write_and_sync, ThreadPoolExecutor() as executor:
-        probe.start_responder((machine.host, options.probe_port))
-        member = bare_group.BareMember((machine.host, options.probe_port + 1), members_by_group, write_and_sync)
+    probe.start_responder((machine.host, options.probe_port))
+    with (
+        open_sync_file(machine) as write_and_sync,
+        closing(bare_group.BareMember((machine.host, options.probe_port + 1), members_by_group, write_and_sync)) as member,
+        ThreadPoolExecutor() as executor,
+    ):
         bare_requests = None if machine.list_names() else executor.submit(time_bare_requests, options, members_by_group)
         echo_durations = executor.submit(time_echoes, options, peers)
         sleep_until(options.at + random.uniform(0.1, 0.9) * options.duration)
@@ -167,13 +176,12 @@ def run_probes(options):
             clock_offset = probe.measure_clock_offset(servers[0])
         except OSError:
             clock_offset = None
-        return {
-            "ip_address": socket.gethostbyname(machine.host),
-            "clock_offset_seconds": clock_offset,
-            "echo_ms": echo_durations.result(),
-            "bare_requests": bare_requests.result() if bare_requests else [],
-            "sync_ms": [[round(start_time, 3), round(seconds * 1000, 2)] for start_time, seconds in member.sync_samples],
-        }
+    return {
+        "clock_offset_seconds": clock_offset,
+        "echo_ms": echo_durations.result(),
+        "bare_requests": bare_requests.result() if bare_requests else [],
+        "sync_ms": [[round(start_time, 3), round(seconds * 1000, 2)] for start_time, seconds in member.sync_samples],
+    }
 
 
 def print_recording(machine, options):
