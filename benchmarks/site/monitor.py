@@ -8,7 +8,7 @@ import socket
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPException
 from pathlib import Path
 
@@ -29,6 +29,8 @@ METRIC = re.compile(
     r'\{[^}]*?(?:le="([^"]+)")?\} (\S+)$',
     re.MULTILINE,
 )
+# A read of /proc fails like this if its thread or process has just exited.
+EXIT_ERRORS = (FileNotFoundError, ProcessLookupError)
 THREAD_NUMBER = re.compile(r"[-#:_ ]*\d+")
 
 
@@ -72,16 +74,19 @@ class ProcessSampler:
         self.previous_counters[key] = counters
         return [current - earlier for current, earlier in zip(counters, previous)]
 
+    def read_thread(self, directory):
+        with open(f"{directory}/schedstat", "rb", buffering=0) as file:
+            run_nanos, queue_nanos, slice_count = map(int, file.read().split())
+        return self.compute_growth(directory, [run_nanos // 1000, queue_nanos // 1000, slice_count])
+
     def read_process(self, process_id):
         threads = defaultdict(lambda: [0, 0, 0])
         for thread_id in os.listdir(f"/proc/{process_id}/task"):
             directory = f"/proc/{process_id}/task/{thread_id}"
-            with open(f"{directory}/schedstat", "rb", buffering=0) as file:
-                run_nanos, queue_nanos, slice_count = map(int, file.read().split())
-            growth = self.compute_growth(thread_id, [run_nanos // 1000, queue_nanos // 1000, slice_count])
-            if growth[0]:
-                name = THREAD_NUMBER.sub("", Path(f"{directory}/comm").read_text().strip())
-                threads[name] = [total + value for total, value in zip(threads[name], growth)]
+            with suppress(*EXIT_ERRORS):
+                if (growth := self.read_thread(directory))[0]:
+                    name = THREAD_NUMBER.sub("", Path(f"{directory}/comm").read_text().strip())
+                    threads[name] = [total + value for total, value in zip(threads[name], growth)]
         return {"ticks": self.read_ticks(process_id), "threads": threads}
 
     def read_ticks(self, process_id):
@@ -93,14 +98,12 @@ class ProcessSampler:
         the microseconds on a CPU, those in a run queue, and the time slices. All else on the machine is only added up."""
         processes, other_ticks = [], Counter()
         for process_id in filter(str.isdigit, os.listdir("/proc")):
-            try:
+            with suppress(*EXIT_ERRORS):
                 command_line = Path(f"/proc/{process_id}/cmdline").read_text(errors="replace")
                 if label := self.find_label(command_line.split("\0")):
                     processes.append({"label": label, **self.read_process(process_id)})
                 else:
                     other_ticks["other processes" if command_line else "kernel threads"] += sum(self.read_ticks(process_id))
-            except (FileNotFoundError, ProcessLookupError):
-                continue
         return {"processes": processes, "other_ticks": other_ticks, "tcp": read_tcp_counters()}
 
 

@@ -21,6 +21,11 @@ def compute_quantile(values, fraction):
     return ordered[min(len(ordered) - 1, int(fraction * len(ordered)))] if ordered else math.nan
 
 
+def format_quantiles(values, digit_count):
+    """Formats the median, the 90th percentile and the maximum."""
+    return "; ".join(f"{compute_quantile(values, fraction):,.{digit_count}f}" for fraction in (0.5, 0.9, 1))
+
+
 class Recording:
     """The output of one machine's monitor command."""
 

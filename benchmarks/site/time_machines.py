@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 
 from machine import parse_name
-from recording import compute_quantile
+from recording import format_quantiles
 
 
 def list_process_samples(run, end_time):
@@ -35,9 +35,7 @@ def describe_cpus(run, end_time):
     }
     steal_shares = [100 * server.compute_steal_share(run.start_time, end_time) for server in run.servers]
     return {f"Servers' vCPUs, %: {label}": f"{100 * count / ticks.total():.0f}" for label, count in shares.items()} | {
-        "Steal of the median, 90% and worst server, %": "; ".join(
-            f"{compute_quantile(steal_shares, fraction):.0f}" for fraction in (0.5, 0.9, 1)
-        )
+        "Steal of the median, 90% and worst server, %": format_quantiles(steal_shares, 0)
     }
 
 

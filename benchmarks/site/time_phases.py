@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from machine import parse_name
-from recording import compute_quantile
+from recording import compute_quantile, format_quantiles
 
 SIGNALS = {"SIGTERM", "SIGKILL", "SIGSTOP"}
 # Restarts that begin within this margin around the recording belong to it.
@@ -20,10 +20,6 @@ STEPS = [
     ("Signal to a proven voter", "signal", "PROVEN"),
     ("Proven to the signal for the group's next member", "PROVEN", "next_signal"),
 ]
-
-
-def format_quantiles(values, digit_count):
-    return "; ".join(f"{compute_quantile(values, fraction):,.{digit_count}f}" for fraction in (0.5, 0.9, 1))
 
 
 def find_restart(run, name):

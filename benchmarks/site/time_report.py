@@ -1,6 +1,7 @@
 """Prints where the time went, as a Markdown table with a column for each run. See docs/scale.md."""
 
 import argparse
+import gc
 from pathlib import Path
 
 from recording import Run
@@ -41,4 +42,5 @@ if __name__ == "__main__":
     parser.add_argument("--logs", type=Path, required=True, help="a directory with each server's SITE_STATE, as HOST")
     parser.add_argument("--launcher", type=Path, default=Path(__file__).resolve().parents[2] / "rejoindb")
     arguments = parser.parse_args()
+    gc.disable()  # Ten million writes have no cycles, and each collection would visit them all.
     print_table({directory.name: describe_run(directory, arguments) for directory in arguments.runs})

@@ -3,24 +3,32 @@
 import json
 import math
 import subprocess
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from statistics import fmean
 
-from recording import compute_quantile
+from recording import compute_quantile, format_quantiles
 from time_machines import sum_metrics
 
 MERGE_PROCESS_COUNT = 4
 NEW_LEADER_SECONDS = 5
+HIGH_STEAL_SHARE = 0.1
+NEIGHBOR_SECONDS = 0.015
+MAX_CLASSIFIED_COUNT = 10_000
 # The same rules are applied to the interval this much earlier, which shows how often they match by chance.
 CONTROL_SHIFT_SECONDS = 2.5
 ELECTION = "an election in its group"
 GENERATOR_MACHINE = "a bare probe was as late on the generator's machine"
 LEADER_MACHINE = "the same on the leader's machine"
 FOLLOWER_MACHINES = "the same on the machines or disks of a quorum"
-NEW_LEADER = "otherwise, a leader's first 5 s"
+GENERATOR = "the generator's writes to all groups were slow"
+LEADER_STEAL = "over 10% steal on the leader's machine"
+NEW_LEADER = "a leader's first 5 s"
 UNEXPLAINED = "none of those"
-CAUSES = [ELECTION, GENERATOR_MACHINE, LEADER_MACHINE, FOLLOWER_MACHINES, NEW_LEADER, UNEXPLAINED]
+# A write gets the first cause that matches.
+CAUSES = [ELECTION, GENERATOR_MACHINE, LEADER_MACHINE, FOLLOWER_MACHINES, GENERATOR, LEADER_STEAL, NEW_LEADER, UNEXPLAINED]
 
 
 def run_merge(launcher, *arguments):
@@ -32,16 +40,16 @@ def run_merge(launcher, *arguments):
 
 
 def read_writes(run, launcher, file):
-    """Returns (milliseconds, start time, group, generator) for each write that was due during the recording."""
+    """Returns (start time, milliseconds, group) of the writes that were due during the recording, in that order."""
     timeline_file, generator = file.with_suffix(".csv"), run.recordings[file.stem]
     if not timeline_file.exists():
         run_merge(launcher, "--timeline", timeline_file, file)
     rows = (line.split(",") for line in timeline_file.read_text().splitlines()[1:])
-    writes = ((float(millis), int(start) / 1000 - generator.clock_offset, int(group), generator.host) for group, start, millis in rows)
-    return [write for write in writes if write[1] < run.end_time]
+    writes = ((int(start) / 1000 - generator.clock_offset, float(millis), int(group)) for group, start, millis in rows)
+    return sorted(write for write in writes if write[0] < run.end_time)
 
 
-def classify_write(run, start_time, seconds, group, generator):
+def classify_write(run, generator, generator_writes, start_time, seconds, group):
     """Blames machines if their bare probes were outstanding for half of the write's duration together."""
     end_time = start_time + seconds
     election_time, leader = run.find_election(group, end_time)
@@ -60,26 +68,32 @@ def classify_write(run, start_time, seconds, group, generator):
     }
     if sum(delays.values()) >= seconds / 2:
         return max(delays, key=delays.get)
+    first, last = (bisect_left(generator_writes, (start_time + side * NEIGHBOR_SECONDS,)) for side in (-1, 1))
+    if compute_quantile([millis for _, millis, other in generator_writes[first:last] if other != group], 0.5) >= 500 * seconds:
+        return GENERATOR
+    if run.servers_by_name[leader].compute_steal_share(start_time, end_time) > HIGH_STEAL_SHARE:
+        return LEADER_STEAL
     return NEW_LEADER if start_time - election_time < NEW_LEADER_SECONDS else UNEXPLAINED
 
 
-def describe_slowest_writes(run, writes, threshold_millis):
-    """A failed write has no duration, and is left out."""
-    slowest = [write for write in writes if threshold_millis <= write[0] < math.inf]
-    counts, control_counts, steal_shares = Counter(), Counter(), []
-    for millis, start_time, group, generator in slowest:
-        counts[classify_write(run, start_time, millis / 1000, group, generator)] += 1
+def describe_slowest_writes(run, writes_by_generator, threshold_millis):
+    """Classifies an even sample. A failed write has no duration, and is left out."""
+    slowest = [
+        (generator, *write)
+        for generator, writes in writes_by_generator.items()
+        for write in writes
+        if threshold_millis <= write[1] < math.inf
+    ]
+    counts, control_counts = Counter(), Counter()
+    for generator, start_time, millis, group in slowest[:: 1 + len(slowest) // MAX_CLASSIFIED_COUNT]:
         shift = CONTROL_SHIFT_SECONDS if start_time - CONTROL_SHIFT_SECONDS > run.start_time else -CONTROL_SHIFT_SECONDS
-        control_counts[classify_write(run, start_time - shift, millis / 1000, group, generator)] += 1
-        leader = run.servers_by_name[run.find_election(group, start_time)[1]]
-        steal_shares.append(leader.compute_steal_share(start_time, start_time + millis / 1000))
-    if not slowest:
-        return {}
-    rows = {
-        f"Slowest 1% of writes, % (by chance): {cause}": f"{100 * counts[cause] / len(slowest):.0f} ({100 * control_counts[cause] / len(slowest):.0f})"
+        for counter, time in ((counts, start_time), (control_counts, start_time - shift)):
+            counter[classify_write(run, generator, writes_by_generator[generator], time, millis / 1000, group)] += 1
+    percent = 100 / max(1, counts.total())
+    return {
+        f"Slowest 1% of writes, % (by chance): {cause}": f"{percent * counts[cause]:.0f} ({percent * control_counts[cause]:.0f})"
         for cause in CAUSES
     }
-    return rows | {"Steal on the leader's machine during those writes, %": f"{100 * fmean(steal_shares):.0f}"}
 
 
 def format_latencies(millis):
@@ -107,12 +121,8 @@ def describe_bare_group(run):
     }
 
 
-def format_spread(writes, key_index):
-    millis_by_key = defaultdict(list)
-    for write in writes:
-        millis_by_key[write[key_index]].append(write[0])
-    tails = [compute_quantile(millis, 0.99) for millis in millis_by_key.values()]
-    return "; ".join(f"{compute_quantile(tails, fraction):,.0f}" for fraction in (0.5, 0.9, 1))
+def format_tails(millis_lists):
+    return format_quantiles([compute_quantile(millis, 0.99) for millis in millis_lists], 0)
 
 
 def describe_requests(run, launcher):
@@ -121,8 +131,11 @@ def describe_requests(run, launcher):
         return {}
     report = run_merge(launcher, *files)
     with ThreadPoolExecutor(MERGE_PROCESS_COUNT) as executor:
-        writes = [write for part in executor.map(lambda file: read_writes(run, launcher, file), files) for write in part]
-    millis = sorted(write[0] for write in writes)
+        writes_by_generator = dict(executor.map(lambda file: (file.stem, read_writes(run, launcher, file)), files))
+    millis_by_group = defaultdict(list)
+    for _, write_millis, group in chain.from_iterable(writes_by_generator.values()):
+        millis_by_group[group].append(write_millis)
+    millis = sorted(chain.from_iterable(millis_by_group.values()))
     metrics = sum_metrics(run)
     leader_millis = 1000 * metrics["write_seconds_sum"] / metrics["write_seconds_count"]
     sync_millis = 1000 * metrics["sync_seconds_total"] / metrics["syncs_total"]
@@ -131,8 +144,8 @@ def describe_requests(run, launcher):
         "Checked; failed; violations": "{checked_operation_count:,}; {failed_request_count:,}; {violation_count}".format_map(report),
         "Write p50; p99, ms": format_latencies(millis),
         "Read p50; p99, ms": f"{float(report['read_p50_ms']):,.1f}; {float(report['read_p99_ms']):,.0f}",
-        "Write p99 of the median, 90% and worst group, ms": format_spread(writes, 2),
-        "The same by generator": format_spread(writes, 3),
+        "Write p99 of the median, 90% and worst group, ms": format_tails(millis_by_group.values()),
+        "The same by generator": format_tails([write[1] for write in writes] for writes in writes_by_generator.values()),
         "The generators' lag p50; p99, ms": "{scheduling_lag_p50_ms:.1f}; {scheduling_lag_p99_ms:.0f}".format_map(report),
         "Mean write, ms: outside the leader; in it; a sync": f"{compute_finite_mean(millis) - leader_millis:.1f}; {leader_millis:.1f}; {sync_millis:.1f}",
-    } | describe_slowest_writes(run, writes, compute_quantile(millis, 0.99))
+    } | describe_slowest_writes(run, writes_by_generator, compute_quantile(millis, 0.99))

@@ -13,8 +13,12 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -23,6 +27,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SiteScriptsTest {
   private static final Path SCRIPTS = Cli.ROOT.resolve("benchmarks/site");
   private static final ClusterLayout LAYOUT = Clusters.createLayout(1, 1);
+  private static final String SERVER_HOST = "127.0.0.1";
+  private static final String GENERATOR_HOST = "127.0.0.2";
 
   /** Damages exactly one member of five. This seed rolls it back instead of emptying it. */
   private static final String DAMAGE_OPTIONS = " --seed 0 --damaged-share 0.2";
@@ -48,6 +54,7 @@ class SiteScriptsTest {
     verifyRollingRestart();
     verifyEmptyRejoin();
     verifyOrderedColdRestart();
+    verifyTimeReport();
     verifyZombie();
 
     JsonObject check = summarize("checks", runCommand("check-data --data-mib 1"));
@@ -96,6 +103,40 @@ class SiteScriptsTest {
         .containsSubsequence("orders-0-0", "orders-0-1", "orders-0-2", "orders-0-3", "orders-0-4");
   }
 
+  /** A monitor runs on the server's address and on a generator's, during one restart. */
+  private void verifyTimeReport() throws Exception {
+    Path runDirectory = clusters.createDirectory();
+    Path logDirectory = clusters.createDirectory();
+    Files.createSymbolicLink(logDirectory.resolve(SERVER_HOST), stateDirectory);
+    Files.delete(getActionLog());
+    // UDP ports with the numbers of a replica's TCP ports collide with no other test.
+    int probePort = cluster.getAddresses().getAddress(LAYOUT.getAllProcesses().getFirst()).port();
+    String startOption = " --at " + Instant.now().plusSeconds(3).getEpochSecond();
+    String monitorCommand = "monitor --duration 4 --probe-port " + probePort + startOption;
+
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Path>> recordings =
+          Stream.of(SERVER_HOST, GENERATOR_HOST)
+              .map(host ->
+                  executor.submit(() ->
+                      Files.move(
+                          runCommand(monitorCommand, host),
+                          runDirectory.resolve(host + ".monitor.json"))))
+              .toList();
+      runCommand("rejoin-empty orders-0-1" + startOption);
+      for (Future<Path> recording : recordings) {
+        recording.get();
+      }
+    }
+
+    List<String> arguments = List.of("--logs=" + logDirectory, runDirectory.toString());
+    assertThat(Files.readString(runPython(SCRIPTS.resolve("time_report.py"), arguments)))
+        .containsPattern("Bare write p50; p99, ms \\| \\d")
+        .contains("| Processes started | 1 |")
+        .contains("an empty or rolled-back volume | 100 (100);");
+    cluster.waitUntilHealthy();
+  }
+
   /** The script waits for the zombie's exit. The replacement has a new address. */
   private void verifyZombie() throws Exception {
     Files.delete(getActionLog());
@@ -119,12 +160,16 @@ class SiteScriptsTest {
     return stateDirectory.resolve("actions.log");
   }
 
-  /** Returns the file that holds the command's output. */
   private Path runCommand(String commandLine) throws Exception {
+    return runCommand(commandLine, SERVER_HOST);
+  }
+
+  /** Returns the file that holds the command's output. */
+  private Path runCommand(String commandLine, String host) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(commandLine.split(" ", -1)));
     arguments.add("--launcher=" + Cli.getLauncher().script());
     arguments.add("--config=" + cluster.getOptions().directory().resolve(ClusterConfig.FILE_NAME));
-    arguments.add("--host=127.0.0.1");
+    arguments.add("--host=" + host);
     arguments.add("--volumes=" + stateDirectory.resolve("volumes"));
     arguments.add("--state=" + stateDirectory);
     return runPython(SCRIPTS, arguments);
