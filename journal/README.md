@@ -124,6 +124,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [saturated-machine](saturated-machine.md): Many groups on a saturated machine
 - [dense-site](dense-site.md): A whole site on one machine
 - [native-site](native-site.md): The slice and 2,000 replicas on native executables
+- [where-the-time-goes](where-the-time-goes.md): 2,000 replicas beside their hardware's limit, and under more load
 - [full-size-run](full-size-run.md): 2,000 replicas on separate machines
 - [rebuilding-a-group](rebuilding-a-group.md): A group without any log, member names, and machines that return
 - [process-faults](process-faults.md): Faults that consensus does not show, TLS files and alerts

@@ -10,7 +10,7 @@ One machine has one disk and no network, and its thread ids end at about 350 gro
    15 machines of that density answer first whether the size can work.
 4. Does a replica that is 20 GB behind catch up over a network without doubling its group's write p99?
 
-[docs/scale.md](../docs/scale.md) has the answers. This file has the other runs, and the mistakes.
+[docs/scale.md](../docs/scale.md) has the answers. This file has the other runs, and the mistakes. [A later run](where-the-time-goes.md) separated the machines' share of the tail from RejoinDB's.
 
 ## One machine
 
@@ -77,7 +77,7 @@ clones or rollbacks that the script had copied without a sync, up to three minut
 After `declare-lost`, all groups' bulk data was read back without a violation. That group's `orders` keys were not read again.
 
 The script now syncs its copies. But an operator's `cp` would have done the same, and a replica had voted on files that were not durable. A start now syncs
-the files that have changed recently.
+the files that have changed recently. A [later power loss](where-the-time-goes.md#a-power-loss-after-unsynced-copies) after 157 unsynced copies damaged none.
 
 ### Mistakes of the instrument
 
@@ -89,6 +89,7 @@ the files that have changed recently.
 ## The full site
 
 198 servers with 4 vCPUs, rather than 400 with 2, kept the cluster within 256 machines, beyond which idle tunnels close. All 2,008 processes were initialized 11 s after the start.
+The two [faulty rolls](plots/native-site-rolling-restart.svg) took 161 and 156 s.
 
 | Run, in order | Write p50, p99, ms | Median and worst group's p99 | Longest stall, ms | Failed | Checked, millions |
 | --- | --- | --- | --- | --- | --- |
@@ -105,7 +106,7 @@ the files that have changed recently.
   The 13 with the most steal were dropped, and the others took over their load. No server was replaced.
 - **That did not last.** In the second roll, three other generators had 54 to 63% steal, and all but 253 of the failures. The median generator's p99 was about 170 ms, and the best one's 138 ms.
   Their errors were timeouts, and the client's own refusals "because calls arrive faster than the leader answers", which blames the wrong side. Whether the client makes
-  its own starvation worse, with probes and new connections, was not examined. Generators on dedicated cores would settle it.
+  its own starvation worse, with probes and new connections, was [examined later](where-the-time-goes.md).
 - **The leader's machine explains little.** In the first roll, writes to leaders on machines with under 10% steal had a p99 of 193 ms, and to those with over 30% one of 285 ms.
   Those 38 machines, a fifth, led only 8% of the writes, so the health checks did move leaders away. The price was 158 replacements of degraded leaders in that roll, beside 387 planned handovers.
 - **The first rehearsal's p99 was half of the site's,** at the same density. The guess is that the site's VMs also competed with each other for their hosts. It was not tested.

@@ -2,9 +2,150 @@
 
 ## Questions that need many machines
 
-The [last run at full size](native-site.md#the-full-site) missed its latency targets, and could not say whose fault that was. One machine has no network, and cannot hold the load.
+The [earlier run at full size](native-site.md#the-full-site) missed its latency targets, and could not say whose fault that was. One machine has no network, and cannot hold the load.
 
 1. What share of the median and of the slowest 1% of 60,000 writes/s belongs to the VMs, the generators and RejoinDB?
 2. How long does a faulty roll of 2,008 processes take without a schedule, and which restarts are last?
 3. What breaks first under more load, one hot group, and large values?
 4. Does a volume that was copied without a sync survive a real power loss, now that a start syncs it?
+5. Does a limit for each class keep the Java client's writes alive at a group that is offered twice its top rate? That needs only one group, on machines of its own.
+
+## The table
+
+Commit 6c1150a0, native executables, default settings: 400 groups of five and 8 witnesses, on 186 AMD EPYC VMs with 4 vCPUs (744 in all), whose traffic crosses tunnels in user space.
+38 more VMs sent 60,000 writes/s and 250,000 reads/s of `orders`, 16% of it through nine gateways. The data was **scaled down** to 64 MiB per group and the orders. Each column is one run.
+`benchmarks/site/time_report.py` prints these figures from the recordings of `site monitor`, except the first two rows and the profile.
+
+- In the *faulty roll*, a round begins every 30 s. A tenth of the processes are killed, 2% return empty or rolled back, and 2% leave a zombie.
+- The *unscheduled roll* stops each member as soon as its predecessor is ready, with three times the damage and 5% zombies. Its first 35 s were recorded.
+- The *bare group* is the limit for a request: a Python process on the same machines, at the same time, that forwards 1 KiB to five members, and replies once three have synced one block.
+
+| | Start and `init` | Steady | Faulty roll | Unscheduled roll |
+| --- | --- | --- | --- | --- |
+| **Duration, s** | 7.8; `init` returned after 15 | 30 | 154, by its schedule | 37 |
+| **Its limit, s** (counted below) | 0.7 | | 2 | 2 |
+| **Requests, p50; p99, ms** | | | | |
+| Write | | 15; 62 | 20; 90 | 35; 640 |
+| Its limit: a bare write beside that load | | 8.7; 34 | 12; 50 | 16; 96 |
+| The same on idle machines | 6.6; 28 | | | |
+| Read | | 13; 57 | 18; 86 | |
+| A bare read | | 7.5; 31 | 9.8; 49 | 14; 92 |
+| Write p99 of the median; 90%; worst group | | 46; 70; 166 | 77; 110; 212 | 540; 808; infinite |
+| The same by generator | | 60; 72; 94 | 80; 124; 164 | 325; 577; 1,936 |
+| Failed requests; violations | | 0; 0 | 0; 0 | 116 writes, reads unknown; 0 |
+| **The mean write, ms; a bare one** | | | | |
+| Outside the leader: generator, gateway and network | | 7.6; 5.6 | 10; 7.5 | 34; 12 |
+| In the leader, by its own metric | | 11; 4.8 | 14; 6.5 | 32; 9.2 |
+| Of that, a sync | | 2.0; 1.3 | 2.3; 1.9 | 2.8; 2.8 |
+| **Phases, s: half; 90%; the last machine** | | | | |
+| Round 1 | | | 18; 24; 27 | 1.2; 4.3; 12 |
+| Round 2 | | | 49; 54; 58 | 3.2; 7.7; 15 |
+| Round 3 | | | 79; 84; 87 | 5.6; 11; 30 |
+| Round 4 | | | 109; 114; 115 | 7.7; 13; 31 |
+| Round 5 | | | 139; 144; 146 | 9.8; 15; 33 |
+| Witnesses | | | 154; 154; 154 | 30; 37; 37 |
+| All processes are proven | 7.6; 7.6; 7.8 | | 138; 144; 154 | 11; 18; 37 |
+| **One restart, ms: half; 90%; the last** | | | | |
+| Signal to a new leader, if it led | | | 23; 55; 670 | 53; 167; 1,341 |
+| Signal to the next exec, with any copying by the script | | | 78; 587; 3,602 | 214; 885; 8,036 |
+| Exec to listening | 206; 317; 628 | | 81; 135; 358 | 105; 204; 863 |
+| Then to an open volume | 175; 257; 995 | | 147; 267; 1,001 | 212; 494; 3,842 |
+| Then to admitted | 6,941; 7,236; 7,588 | | 49; 102; 8,661 | 107; 426; 19,686 |
+| Then to a proven voter | 0; 0; 29 | | 11; 26; 682 | 19; 71; 2,774 |
+| Signal to a proven voter | | | 431; 937; 10,143 | 867; 2,328; 24,708 |
+| Then until the script signals the next member | | | 29,571; 29,780; 30,272 | 577; 1,017; 3,353 |
+| **The servers' vCPUs up to the 90%, %** | | | | |
+| Computing: RejoinDB in user space | 4 | 16 | 17 | 20 |
+| RejoinDB in the kernel | 4 | 12 | 12 | 13 |
+| Of that: scheduler and wake-ups; sockets; files (`perf` on six servers) | | 7; 2; 1.5 | | |
+| Sending and disk outside RejoinDB: tunnel, loop device, interrupts; 2 are the monitor's | 11 | 39 | 37 | 36 |
+| Waiting for the disk: idle with I/O outstanding | 1 | 8 | 8 | 5 |
+| Waiting for the host: steal | 3 | 4 | 6 | 9 |
+| Waiting for messages: idle | 78 | 20 | 19 | 17 |
+| Steal of the median; 90%; worst server | 1; 7; 44 | 2; 8; 46 | 5; 12; 52 | 6; 20; 59 |
+| **Threads on a CPU; waiting in a run queue** | | | | |
+| The leaders' core threads | 6; 7 | 71; 134 | 70; 144 | 58; 180 |
+| The followers' and witnesses' | 22; 31 | 51; 170 | 54; 171 | 62; 258 |
+| Log writers | 1; 2 | 37; 162 | 35; 168 | 23; 143 |
+| All others | 26; 86 | 46; 110 | 52; 136 | 92; 390 |
+| **Why the last writes were last: % of the slowest 1% (the same 2.5 s earlier)** | | | | |
+| A fault: an election in its group | | 0 (0) | 2 (0) | 35 (30) |
+| A slower machine: a bare probe was as late on the generator's | | 7 (1) | 20 (4) | 0 (0) |
+| On the leader's | | 9 (3) | 19 (3) | 0 (0) |
+| Waiting for others: on the machines or disks of a quorum | | 0 (0) | 0 (0) | 0 (0) |
+| The generator or its gateway was slow for all groups | | 22 (1) | 19 (4) | 58 (29) |
+| Over 10% steal on the leader's machine | | 38 (44) | 25 (36) | 7 (23) |
+| A leader's first 5 s | | 0 (0) | 2 (2) | 0 (13) |
+| None of those | | 23 (50) | 12 (50) | 0 (5) |
+| **Why the last restarts were last: % of the slowest tenth (of all); median ms** | All waited for `init` | | | |
+| More work: an empty or rolled-back volume | | | 20 (2); 4,044 | 55 (6); 4,821 |
+| The script cloned a zombie's volume | | | 20 (2); 2,533 | 32 (5); 2,895 |
+| A leader, which hands over and drains first | | | 48 (22); 821 | 2 (32); 1,038 |
+| A witness, with 50 groups | | | 3 (0.4); 1,200 | 0 (0.4); 1,466 |
+| A slower machine: a follower with over 20% steal | | | 5 (4); 631 | 8 (7); 1,255 |
+| Another follower | | | 3 (69); 368 | 2 (50); 576 |
+
+**How the limits were counted.** A start took at most 0.25 CPU seconds, so 2,008 need 0.7 s of 744 vCPUs, and about 2 s of the 210 that the load leaves idle. A group's six restarts
+need only three bare writes each, in series. An empty volume needs 100 MB, which is 2 s at the 55 MB/s of [the slowest path](catch-up.md#what-was-wrong) measured between such VMs.
+The CPU time is RejoinDB's own, so the hardware alone could do with less.
+
+**How a slow write was attributed.** Every machine sends two datagrams to random servers every 25 ms, and the earlier reply counts. A write gets the first cause that matches; the probes match
+if they were outstanding for half of its duration together. The figure in parentheses applies the same rules to the same machines 2.5 s earlier. The row for steal matches as often there:
+it names machines that are always slow, and no moment.
+
+### What it says
+
+- **A write takes 1.7 to 1.8 times a bare one on the same loaded machines,** in the median and at the p99, with and without the roll. Against idle machines it is 2.2 to 3.2 times.
+- **The target of 50 ms for the worst group leaves no room on these VMs:** beside the roll, the bare p99 over all groups is already 50 ms.
+- **RejoinDB's excess is in the leader, and comes with the load.** At a tenth of the load, a write took 7.7; 21 ms against a bare 6.3; 22, and 5.2 ms in the leader. At the full load,
+  its threads wait 2.8 s in a run queue for each second that they run, against 0.4 s. Syncs and quorums explain little: a read, which syncs nothing, spends 8.6 ms in the leader.
+- **The tail belongs mostly to slow machines and generators.** Leaders on machines with under 2% steal had a steady write p99 of 43 ms, and those with over 10% one of 104.
+  The latter led 5% of the writes. Elections and new leaders are 4% of the roll's tail, in 499 leader changes, so a cheaper handover would not show here.
+- **The roll's duration is its schedule.** Without one, 90% of the machines are done after 18 s, and the other 19 s are the tail of a few copies.
+  The slowest took 18 s for 103 MB. Whether the path or the copy's pacer held it back was not recorded.
+- **The unscheduled roll's slow writes are those of three generators** of 36, which had 79% of them. The two that were examined lost 30 to 50% to steal while their JVMs were compiling.
+  All 116 failed writes were refusals by one of them, to one group.
+
+## Pushed to its limits
+
+The same cluster, one run of 12 to 15 s each. No run had a violation; with those above, 200 million operations were checked. Rates are those of the 37 generators whose files survived.
+
+| Load | Answered writes/s; reads/s | Write p50; p99, ms | Bare write | Failed | What gave way |
+| --- | --- | --- | --- | --- | --- |
+| A tenth | 5,800; 24,000 | 7.7; 21 | 6.3; 22 | 0 | |
+| 1.5 times | 87,000; 362,000 | 34; 146 | 16; 66 | 0 | |
+| 2.5 times | 145,000; 602,000 | 91; 385 | 42; 155 | 0.3% | The generators' machines: a bare round trip from them took 43 ms, and from a server 7. The servers' processes used 272 cores, against 209. |
+| Values of 1 MiB | 1,150; 1,160 | 56; 177, and 1,188 in the worst group | | 0 | Nothing. Each server received about 30 MB/s. |
+| One group at 20 times its share, alone | 2,900; 12,100 | 24; 174 | | 0 | |
+| The same within the full load | 2,200; 10,400 in that group | Infinite p99 there, and 72 in the next two groups | | 26,330, all in that group | The leader, which shares its 4 vCPUs with ten replicas |
+| One group at 50 times | 3,500; 21,700 | | | A third, refused at once | The leader's CPUs |
+| One group at 130 times | 990; 29,900 | | | Two thirds, a third of them by timeout | **The Java client.** The leader answered 3,200 writes/s, but hardly one of the Java clients' within their 10 s. |
+
+### A power loss after unsynced copies
+
+All servers lost their power right after the unscheduled roll, under load. The script had copied 66 rollbacks and 91 clones without a sync, 22 to 38 s earlier.
+As a control, each server wrote a file of 4 MB without a sync during that roll, and **all 186 of those were empty afterwards.**
+
+No volume was corrupt, and no command was needed. Every group had a leader 2.5 s after the last start, and had written after 5 s; 46 had a second one within 13 s.
+All 819,200 bulk values and the orders of 37 of the 38 generators were read back without a violation. The other generator did not finish (see below).
+
+## Mistakes of the instrument
+
+- 27 of the 256 VMs became unreachable or slow while the programs were copied to them, and were destroyed. That left 744 server vCPUs instead of 792.
+- Five of 43 generators were dropped after a first steady run, for 22 to 42% steal. One of them had a median write of 35 s. Those with a gateway then got 0.6 of the others' load.
+- One generator's VM was lost before its files were fetched. Its own reports had no violation, and the lowest p99 of all. The table has the other 37, which is 97% of the load.
+- A generator that sends through a gateway has a virtual thread for each request, and falls behind for good once it is starved. That happened in the first steady run,
+  and to one generator after the power loss, whose history was therefore never checked.
+- The first rules had only the probes, and left 81% of the steady tail unexplained. The guess was RejoinDB's own pauses. But a quarter of those writes were slow together with all others of
+  their generator, and those that were slow for their whole group had 21% steal on the leader's machine, against 4% for any write. A probe probably misses a stolen vCPU because it wakes on another.
+- The monitor dropped a process's second of thread times when one of its threads exited during the sample. The threads add up to 205 of the 209 cores that the processes used.
+- The tunnel's share was not separated from the loop device's. The monitor now records kernel threads apart from other processes.
+
+## What stands in the way of twice the limit
+
+| Measure | Now, as a multiple of the limit | What stands in the way | The measurement |
+| --- | --- | --- | --- |
+| A write, p50 and p99 | 1.7 to 1.8 beside the load; 2.2 to 3.2 of an idle bare write | Wake-ups. Each costs RejoinDB a context switch, most cost the tunnel a packet, and together they fill the run queues. | 7,400 time slices and 590 syncs per second and group, for 775 requests. A tenth of the load costs 74 cores, all of it 209, and 2.5 times as much 272. The scheduler has a third of the servers' profile. |
+| The worst group's p99 | 4 to 5 times the bare p99 of all groups | Leaders on machines with high steal, which stay below the [threshold](roll-tail.md#health) of a handover | A p99 of 104 ms against 43, by the steal of the leader's machine |
+| A roll | 9 at the 90%, 18 at the end | The script's polling once a second, a restart of 0.9 s on saturated machines, and the slowest copies | 0.6 of the 1.4 s for each member are polling. 87% of the slowest restarts copied a volume. |
+| Start and `init` | 11 | One JVM plans all 400 groups | Every volume was open within about 2 s, and the servers were 78% idle |

@@ -49,7 +49,8 @@ def list_restarts(run):
             if group is not None and index + 1 < len(members):
                 restart["next_signal"] = members[index + 1]["signal"]
             if group is not None and run.find_election(group, restart["signal"])[1] == restart["name"]:
-                restart["successor"] = min(time for time, _ in run.elections_by_group[group] if time > restart["signal"])
+                if times := [time for time, _ in run.elections_by_group[group] if restart["signal"] < time < restart["PROVEN"]]:
+                    restart["successor"] = times[0]
     return restarts
 
 

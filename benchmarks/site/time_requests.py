@@ -17,7 +17,7 @@ NEW_LEADER_SECONDS = 5
 HIGH_STEAL_SHARE = 0.1
 NEIGHBOR_SECONDS = 0.015
 MAX_CLASSIFIED_COUNT = 10_000
-# The same rules are applied to the interval this much earlier, which shows how often they match by chance.
+# The same rules are applied to the interval this much earlier, which shows how often they match without a slow write.
 CONTROL_SHIFT_SECONDS = 2.5
 ELECTION = "an election in its group"
 GENERATOR_MACHINE = "a bare probe was as late on the generator's machine"
@@ -91,7 +91,7 @@ def describe_slowest_writes(run, writes_by_generator, threshold_millis):
             counter[classify_write(run, generator, writes_by_generator[generator], time, millis / 1000, group)] += 1
     percent = 100 / max(1, counts.total())
     return {
-        f"Slowest 1% of writes, % (by chance): {cause}": f"{percent * counts[cause]:.0f} ({percent * control_counts[cause]:.0f})"
+        f"Slowest 1% of writes, % (2.5 s earlier): {cause}": f"{percent * counts[cause]:.0f} ({percent * control_counts[cause]:.0f})"
         for cause in CAUSES
     }
 
