@@ -585,6 +585,7 @@ It now keeps one listener, and asserts the same. `PortRange` no longer listens t
 The mutant "a replacement keeps its name" of `ControllerMutationTest` no longer causes an eviction in `RETURN_REPLACED_MACHINE`, since the leader now [protects such a replacement](rebuilding-a-group.md#join-positions).
 It runs in a new scenario, in which the machine returns erased, and must fail with the same violation. The old scenario is unchanged. The controller's simulation now activates format 6 after `init`, as the command does.
 `ServerProcessTest.oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll` made its split by that eviction. Its duplicate now starts on an outdated copy instead of an empty volume; the later steps and the assertions are the same.
+A second reader found both as strict, from their diffs. The test no longer covers a split whose duplicate witness starts empty.
 | `SeedRunner` | A seed's two minutes are CPU time. Seeds 45000003 and 45000010 of 83380723 exceeded them in wall time, at idle priority on a saturated machine, and converge in a replay of 10 s. | As strict about the simulated code: an endless loop fails, at most one period later, and so does a thread that is blocked or has not run for two minutes. |
 
 ## The relay for ioredis

@@ -195,3 +195,40 @@ Two tests depended on the memtable's size, which is random from 3 to 4 MiB. A te
 | `CorruptionTest.logDamageIsFoundAtRestart` | In 1 of 8 forced runs its value was flushed before the kill. It passed, but would not have after a segment roll | It corrupts a value in a new memtable |
 
 Each then passed six forced runs of six.
+
+## Upgrades, restores and the newer fault paths
+
+A separate client and checker ran against native replicas of 6c1150a0, in groups of five with a witness. Release 0.2.0 and the tools ran on the JVM. The checks were those of the appends above,
+replays of `RJ.ONCE` tokens, and each index query against the intervals of the hashes' versions. In each such run, the checkers of appends and queries rejected a falsified record.
+A preloaded library delayed syncs, failed thread starts, and tore unsynced log writes by sector at a simulated power loss. The store's unsynced files were not torn.
+
+On 4 contended vCPUs of a shared 32-vCPU VM, with volumes on tmpfs, at about 20 to 250 acknowledged appends a second. **No write was lost, and no answer was wrong.**
+
+| Subject | Runs | Appends | Evidence that the path ran |
+| --- | --- | --- | --- |
+| A roll from 0.2.0, back, forward again, and `finalize-upgrade` | 3, one with TLS and one on 83380723, with 63 faults | 50,162 | Leaders of both releases; 3,778 token replays |
+| Moves that 0.2.0 started, with leaders killed at a logged step | 30 moves | 40,807 | Leaders of both releases resumed them |
+| The spare voter, while the others are paused, killed, wiped or rolled back | 130 faults | 138,714 | Before 27 of them, one follower had under half the syncs of another. In the rest, that was not shown. |
+| All five members lose their last synced batch; two lose up to 20 | 14; 14 | 29,838 | None of the former was reported as corrupt, and all 27 of the latter were. Two such volumes need a `declare-lost`. |
+| A recovery beside paused observers, with stale and empty volumes | 44 | 57,266 | Each had a leader under 1 s after the last start; the wait would take 1.5 s |
+| Local and partitioned indexes with TLS and moves, under `RENAME`, `COPY`, scripts, expiry and large hashes | 36 faults, 19 builds, 15 moves | 4,567 | 4,943 queries were compared with the hashes |
+| Both kinds after `force-recover --from-backup` | 4 | | Each set back 65 to 84 hashes, and emptied some slots |
+| `export` of the latest point or a time, from archives that were cut off from groups during moves | 46, and 6 restored clusters with their indexes | 68,882 | Seven copies were made with only one side of a move |
+| Dropped large packets, with kills and wipes; one run with TLS | 24 faults | 19,624 | 19 `MTU_FALLBACK` events. All members voted within 35 s of each fault's start. |
+| Failed thread starts, on 83380723 | 16 faults | 53,027 | 35 failures and 15 exits |
+| A replaced volume returns; SIGTERM beside two silent members; on 83380723 | 21; 8 | 102,310 | 32 `JOIN_DEFERRED` and 8 `STOP_DELAYED` events |
+
+Not reached: full queues of the worker pools, the dismissal of a deferred process, the Java client across the upgrade, `add-groups` and `remove-group` around a restore, and high rates.
+
+### A failed thread start blocked the exit
+
+During `verify`, `DigestRegistry` takes a store lease and then starts a thread. If that failed, the process began its exit with code 70, and waited for the lease for ever.
+It kept its volume and ports, logged nothing, and passed `/probes/started`. That happened in three runs of three, and in none of three without the fault. Two earlier guesses, the offloaded write executor and the size queries, did not reproduce it.
+
+| Option | Decision |
+| --- | --- |
+| Release the lease when the start fails | Rejected: by reading, `SnapshotReads` leaks its snapshot in the same way, and so may later code |
+| Apply the 10 s bound of SIGTERM to every exit | Chosen. It polls on the JDK's timer thread, which exists before any failure. `ThreadLimitTest` fails without it. |
+
+The first version lost its last log line in one run of ten, because the log's writer needs a thread too. It now writes that line directly.
+RocksDB aborts if it cannot start a thread, and the native runtime exits with 13 if it cannot at its start. Both only end the process.
