@@ -21,7 +21,7 @@ Otherwise the process votes on until the silent members have answered or a commi
 The server ends the wait after 6 s.
 
 `ZoneOutageTest` stops a leader, a follower or the witness at the instant of each zone's loss. In all seven cases the stop waits for 3 to 5 s, and the group serves after the restart. With at most one silent member, the barrier takes under 10 ms of virtual time.
-`ZoneOutageRollTest` does the same on real processes.
+`ZoneOutageRollTest` does the same on real processes, where 11 of 11 runs passed. A mutant without the wait fails the scenario `RESTART_JUST_AFTER_ZONE_LOSS`. The run at full size was not repeated with it.
 
 ## What remains
 

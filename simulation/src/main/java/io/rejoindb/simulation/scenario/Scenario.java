@@ -174,6 +174,7 @@ public enum Scenario {
       1,
       Witness.UNTRUSTED,
       ReturningMachineScenarios::restartOnReplacedVolumeBesideSilentMachine),
+  RESTART_JUST_AFTER_ZONE_LOSS(5, 1, Witness.UNTRUSTED, WitnessScenarios::restartJustAfterZoneLoss),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The value of {@code recovery.trust_witness}. */

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,20 @@ public final class Script {
 
   public void cutPower(String names) {
     listProcesses(names).forEach(process -> process.crash(ExitCause.POWER_LOSS));
+  }
+
+  /** Stops {@code name} as a server does, and returns how long its shutdown barrier took. */
+  long measurePlannedStop(String name) {
+    ReplicaProcess process = listProcesses(name).getFirst();
+    long startTime = loop.getTime();
+    AtomicBoolean isReady = new AtomicBoolean();
+    Objects.requireNonNull(process.getCore())
+        .deliver(replica -> replica.prepareShutdown(() -> isReady.set(true)));
+    require("the shutdown barrier is passed", isReady::get);
+    long duration = loop.getTime() - startTime;
+    process.stop(SECOND / 10);
+    loop.runFor(SECOND / 5);
+    return duration;
   }
 
   /** Starts each member on the volume of its last process. */

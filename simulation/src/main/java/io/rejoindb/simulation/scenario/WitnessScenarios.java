@@ -182,6 +182,14 @@ final class WitnessScenarios {
     script.requireWrite();
   }
 
+  /** The zone of C and the witness fails, and B is asked to stop before any timeout shows it. */
+  static void restartJustAfterZoneLoss(Script script) {
+    script.partition("CW");
+    var _ = script.measurePlannedStop("B");
+    script.restart("B");
+    script.requireWrite();
+  }
+
   /**
    * In a group of three, A begins to replace C by a clone, unseen by C and the witness, which are
    * then cut off. If the others recover without the witness, it later stands in for A beside the

@@ -120,6 +120,7 @@ class MutationTest {
     "RETURN_DURING_PARTITION_OF_REPLACEMENT, consensus.state.PeerTable, departedReports.get(seat.name()), (Report) null",
     "RESTART_ON_REPLACED_VOLUME_BEFORE_KILL, consensus.membership.ReplacedVolumes, timers.getTiming().absenceTimeout(), 1",
     "RESTART_ON_REPLACED_VOLUME_AT_SAME_ADDRESS, consensus.membership.ReplacedVolumes, newcomer.address().equals(seat.address()), false",
+    "RESTART_JUST_AFTER_ZONE_LOSS, consensus.rejoin.ShutdownBarrier, silentNames.isEmpty(), true",
     "CUT_OFF_STANDBY, consensus.state.LeaderContact, && timers.isDue(lastContactTime + minSilence), ''",
   })
   void scenarioFailsWithoutRefinement(

@@ -2,7 +2,6 @@ package io.rejoindb.simulation.scenario;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.Role;
@@ -10,11 +9,9 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
-import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,7 +88,7 @@ class ZoneOutageTest {
     script.createGroup("A");
     script.partition(lostNames);
 
-    assertThat(measurePlannedStop(name)).isBetween(3 * SECOND, 5 * SECOND);
+    assertThat(script.measurePlannedStop(name)).isBetween(3 * SECOND, 5 * SECOND);
     script.restart(name);
 
     script.requireWrite();
@@ -104,7 +101,7 @@ class ZoneOutageTest {
     script.createGroup("A");
     script.partition(lostNames);
 
-    assertThat(measurePlannedStop(name)).isLessThan(maxMillis * MILLISECOND);
+    assertThat(script.measurePlannedStop(name)).isLessThan(maxMillis * MILLISECOND);
   }
 
   @Test
@@ -199,26 +196,12 @@ class ZoneOutageTest {
 
   private void assertWriteAfterLossDuringRestart(String lostNames) {
     script.createGroup("A");
-    var _ = measurePlannedStop("B");
+    var _ = script.measurePlannedStop("B");
 
     script.partition(lostNames);
     script.restart("B");
 
     assertThat(script.tryWrite()).isTrue();
-  }
-
-  /** Stops {@code name} as a server does, and returns how long its shutdown barrier took. */
-  private long measurePlannedStop(String name) {
-    ReplicaProcess process = script.listProcesses(name).getFirst();
-    long startTime = environment.loop().getTime();
-    AtomicBoolean isReady = new AtomicBoolean();
-    requireNonNull(process.getCore())
-        .deliver(replica -> replica.prepareShutdown(() -> isReady.set(true)));
-    script.require("the shutdown barrier is passed", isReady::get);
-    long duration = environment.loop().getTime() - startTime;
-    process.stop(SECOND / 10);
-    environment.loop().runFor(SECOND / 5);
-    return duration;
   }
 
   private void stallDisks(String names, long duration) {
