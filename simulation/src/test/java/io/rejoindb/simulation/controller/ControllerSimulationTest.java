@@ -51,6 +51,18 @@ class ControllerSimulationTest {
 
   @Test
   void returningMachineDoesNotEvictAReplacementOfTheSameName() {
+    returnMachineAfterReplacement(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The leader cannot tell it from a new replacement beside a zombie",
+      withExceptions = Violation.class)
+  void erasedMachineDoesNotEvictAReplacementOfTheSameName() {
+    returnMachineAfterReplacement(true);
+  }
+
+  private static void returnMachineAfterReplacement(boolean isErased) {
     Environment environment = Environment.create(0, Trace.Output.NONE);
     Machines machines = new Machines(environment, Machines.Kind.SYSTEMD, 1, Checkers.Scope.ALL);
     Placement.Machine lostMachine = Machines.ALL.get(1);
@@ -61,6 +73,9 @@ class ControllerSimulationTest {
         machines.getGroup().cluster().createVolume());
     assertThat(machines.waitUntilConverged()).isTrue();
 
+    if (isErased) {
+      machines.eraseVolumes(lostMachine);
+    }
     machines.bringUp(lostMachine);
     environment.loop().runFor(20 * EventLoop.SECOND);
 
