@@ -376,3 +376,9 @@ Every variant had the same verdict, event count, simulated time and last random 
 | Commit 3f2ee69b | 201,580 | 3: a [slow recovery and two gaps of the simulator](#three-seeds-that-did-not-converge), since fixed |
 | Commit 6c1150a0, seeds from 40,000,000 | 20,545 | 0 |
 | The changes of 6abe2332 on that commit, seeds from 42,000,000 | 28,851 | 0 |
+| Commit 6abe2332, seeds from 43,000,000 | 14,775 | 0 |
+| The same, from 44,000,000, in equal shares of the eight profiles that only `--profile` selects | 3,353 | 0 |
+| Commit 83380723, seeds from 45,000,000 and 47,000,000 | 28,427 | 2 [timeouts of a starved runner](changed-fault-tests.md#the-simulator-after-3f2ee69b), which pass in a replay |
+| The same, from 46,000,000, `--profile CONTROLLER` | 1,987 | 0 |
+| Commit 652f5088, seeds from 48,000,000 | 3,196 | 0 |
+| The same, from 44,100,000, in those eight profiles | 2,793 | 0 |

@@ -29,7 +29,14 @@ final class ProcessFaults {
   }
 
   void stopGracefully(ReplicaProcess process) {
-    process.stop(random.drawLogUniform(MILLISECOND, 200 * MILLISECOND));
+    long gracePeriod = random.drawLogUniform(MILLISECOND, 200 * MILLISECOND);
+    // Half of the stops skip the barrier, like those of an earlier release, and can cost the
+    // quorum.
+    if (gracePeriod % 2 == 0) {
+      process.stopAfterBarrier(gracePeriod);
+    } else {
+      process.stop(gracePeriod);
+    }
   }
 
   void cutPower() {

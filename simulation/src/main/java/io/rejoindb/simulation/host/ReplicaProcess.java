@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaProcess {
   private static final int MAX_OPERATIONS_BEFORE_CRASH = 5;
   private static final long QUOTA_PERIOD = 100 * EventLoop.MILLISECOND;
+  private static final long SHUTDOWN_BARRIER_TIMEOUT = 6 * EventLoop.SECOND;
   private static final long MAX_VERIFICATION_TIME = 2 * EventLoop.SECOND;
 
   private final Cluster cluster;
@@ -232,7 +234,26 @@ public final class ReplicaProcess {
     schedule(gracePeriod, () -> exit(ExitCause.STOPPED));
   }
 
-  /** Returns whether {@link #stop} has scheduled the exit. */
+  /** Like {@link #stop}, after the shutdown barrier has passed or timed out, as in the server. */
+  public void stopAfterBarrier(long gracePeriod) {
+    CoreHost core = getCore();
+    if (core == null) {
+      stop(gracePeriod);
+      return;
+    }
+    stopping = true;
+    AtomicBoolean hasPassed = new AtomicBoolean();
+    Runnable stopOnce =
+        () -> {
+          if (!hasPassed.getAndSet(true)) {
+            stop(gracePeriod);
+          }
+        };
+    schedule(SHUTDOWN_BARRIER_TIMEOUT, stopOnce);
+    core.deliver(replica -> replica.prepareShutdown(() -> schedule(0, stopOnce)));
+  }
+
+  /** Returns whether a planned stop has begun. */
   public boolean isStopping() {
     return stopping;
   }
