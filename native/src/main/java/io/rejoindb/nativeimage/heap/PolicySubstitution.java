@@ -4,6 +4,7 @@ import com.oracle.svm.core.annotate.Alias;
 import com.oracle.svm.core.annotate.Substitute;
 import com.oracle.svm.core.annotate.TargetClass;
 import com.oracle.svm.core.genscavenge.HeapImpl;
+import com.oracle.svm.core.genscavenge.HeapParameters;
 import com.oracle.svm.core.heap.GCCause;
 import jdk.graal.compiler.word.Word;
 import org.graalvm.word.UnsignedWord;
@@ -32,6 +33,8 @@ final class PolicySubstitution {
       State.SIZER.recordYoungCollection(
           System.nanoTime(), oldBytes, Math.min(youngLimit, freeBytes) / 4 * 3);
     }
+    LargeChunkPool.getInstance()
+        .releaseSurplus(State.SIZER.getEdenBytes() - HeapSizer.MIN_EDEN_BYTES);
     policy.edenSize = Word.unsigned(State.SIZER.getEdenBytes());
     policy.survivorSize = Word.unsigned(youngLimit / 4);
     policy.oldSize = Word.unsigned(oldBytes);
@@ -63,10 +66,13 @@ final class PolicySubstitution {
               || State.SIZER.hasBecomeQuiet(System.nanoTime()));
     }
 
-    /** The next cycle needs chunks for eden and for its survivors. */
+    /** The next cycle needs chunks for eden and for its survivors, less those of large arrays. */
     @Substitute
     public UnsignedWord getMaximumFreeAlignedChunksSize() {
-      return edenSize.add(edenSize.unsignedDivide(4));
+      long survivorBytes =
+          Math.max(edenSize.rawValue() / 4, HeapParameters.getAlignedHeapChunkSize().rawValue());
+      return Word.unsigned(
+          edenSize.rawValue() + survivorBytes - LargeChunkPool.getInstance().getRetainedBytes());
     }
 
     /** The collector raises this to its minimum, which gives eden 4 MiB. */
