@@ -373,8 +373,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private void finishPasses() {
 
     long byteCount = receivedBytes + output.takeEncodedBytes();
+    bulkDetector.recordBytes(receivedBytes + reader.getPartialRequestBytes());
+    bulkDetector.finishPass(byteCount, lastProgressNanos);
     receivedBytes = 0;
-    bulkDetector.finishPass(byteCount + reader.getPartialRequestBytes(), lastProgressNanos);
     if (byteCount >= ConnectionLoops.BYTES_PER_WORK_UNIT) {
       context
           .loops()

@@ -13,6 +13,10 @@ public final class BulkDetector {
   /** A loop that waits for a CPU finds this much in a pass even under an ordinary load. */
   private static final int MIN_SATURATED_BULK_BYTES = 1 << 20;
 
+  /** A stall also ends in one large pass, so only this much in one window counts as bulk. */
+  private static final int MIN_WINDOW_BYTES = 1 << 20;
+
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long BULK_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Covers the handshakes of a new connection, and the arrival of its first pipeline. */
@@ -22,10 +26,15 @@ public final class BulkDetector {
   private boolean isBulk;
   private boolean isPassLarge;
   private long bulkEndNanos;
+  private long windowStartNanos;
+
+  /** The sum of the window's large passes. */
+  private long windowBytes;
 
   public BulkDetector(boolean isBulk, long nowNanos, BooleanSupplier isMachineSaturated) {
     this.isMachineSaturated = isMachineSaturated;
     this.isBulk = isBulk;
+    windowStartNanos = nowNanos;
     bulkEndNanos = nowNanos + INITIAL_BULK_DURATION_NANOS;
   }
 
@@ -33,7 +42,7 @@ public final class BulkDetector {
     return isBulk;
   }
 
-  /** Records that the current pass handles at least {@code byteCount} bytes. */
+  /** Records that the current pass has at least {@code byteCount} bytes of input. */
   public void recordBytes(long byteCount) {
     isPassLarge |=
         byteCount >= MIN_BULK_BYTES
@@ -41,8 +50,18 @@ public final class BulkDetector {
     isBulk |= isPassLarge;
   }
 
+  /** {@code byteCount} is what the pass has received and sent. */
   public void finishPass(long byteCount, long nowNanos) {
-    recordBytes(byteCount);
+    if (byteCount >= MIN_BULK_BYTES) {
+      if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+        windowStartNanos = nowNanos;
+        windowBytes = 0;
+      }
+      windowBytes += byteCount;
+      if (windowBytes >= MIN_WINDOW_BYTES) {
+        recordBytes(byteCount);
+      }
+    }
     if (isPassLarge) {
       isPassLarge = false;
       bulkEndNanos = nowNanos + BULK_DURATION_NANOS;

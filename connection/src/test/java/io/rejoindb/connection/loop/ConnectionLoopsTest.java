@@ -46,6 +46,27 @@ class ConnectionLoopsTest {
   }
 
   @Test
+  void largeRepliesAreBulkOnlyFromOneMibInASecond() {
+    BulkDetector detector = new BulkDetector(false, 0, () -> false);
+    for (int second = 0; second < 10; second++) {
+      detector.finishPass(500_000, TimeUnit.SECONDS.toNanos(second));
+      assertThat(detector.isBulk()).isFalse();
+    }
+
+    for (int pass = 0; pass < 16; pass++) {
+      detector.finishPass(64 << 10, TimeUnit.SECONDS.toNanos(10) + pass);
+    }
+    assertThat(detector.isBulk()).isTrue();
+  }
+
+  @Test
+  void largeInputIsBulkAtOnce() {
+    BulkDetector detector = new BulkDetector(false, 0, () -> false);
+    detector.recordBytes(64 << 10);
+    assertThat(detector.isBulk()).isTrue();
+  }
+
+  @Test
   void backlogOnASaturatedMachineIsNotBulk() {
     BulkDetector detector = new BulkDetector(false, 0, () -> true);
     detector.finishPass(500_000, 1);
