@@ -74,7 +74,9 @@ compile_java_sources() {
   local files
   mapfile -t files < <(find "$sources/java" -name '*.java')
   "$JAVA_HOME/bin/javac" -proc:none -nowarn -d classes -cp "builder/*:$image/lib/*" "${files[@]}"
-  "$JAVA_HOME/bin/javac" -d builder-patch "$sources/builder/ProgressReporterCHelper.java"
+  "$JAVA_HOME/bin/javac" -proc:none -nowarn -d builder-patch -cp "builder/*" --add-modules jdk.internal.vm.ci \
+    --add-exports jdk.internal.vm.ci/jdk.vm.ci.meta=ALL-UNNAMED \
+    "$sources/builder/"{ProgressReporterCHelper,SortByMethodNameCodeSectionLayouter}.java
   "$JAVA_HOME/bin/java" "$sources/builder/ListExports.java" >exports.options
 }
 
@@ -92,7 +94,7 @@ run_builder() {
   # Libraries are initialized partly in the builder and partly at run time, with the same options.
   mapfile -t library_options < <(grep -E '^(--sun|--add-opens|-Dio\.netty)' "$root/scripts/jvm/common.options")
   sed -n 's/^-D//p' "$root"/scripts/jvm/{common,server}.options >system.properties
-  cp "$sources/builder/audited-initializers.txt" .
+  cp "$sources/builder/"{audited-initializers,hot-methods}.txt .
   "$JAVA_HOME/bin/java" "@$sources/builder/builder.options" @exports.options "${library_options[@]}" \
     "-Dorg.graalvm.version=$(sed -n '/>svm</{n;s/ *<[^>]*>//gp}' "$root/native/pom.xml")" \
     --upgrade-module-path "$PWD/builder/compiler.jar" \
