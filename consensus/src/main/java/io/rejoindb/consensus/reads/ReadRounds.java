@@ -25,8 +25,11 @@ public final class ReadRounds {
   /** The hedge delay in majority latencies. The last voter of a quorum is slower than that. */
   private static final int HEDGE_FACTOR = 3;
 
-  /** On a saturated machine, the hedge delays between rounds that share no append. */
-  private static final int SATURATED_INTERVAL_FACTOR = 4;
+  /** While rounds are paced, the hedge delays between those that share no append. */
+  private static final int PACED_INTERVAL_FACTOR = 4;
+
+  /** Pacing is suspended after this many paced rounds during which no further read arrived. */
+  private static final int MAX_UNSHARED_ROUND_COUNT = 4;
 
   private record PendingRead(LogIndex readIndex, ReadCallback callback) {}
 
@@ -47,6 +50,8 @@ public final class ReadRounds {
   private long startedRound;
   private long lastStartTime = Timers.MIN_TIME;
   private LogIndex lastFlushedIndex = LogIndex.ZERO;
+  private long lastAppendTime = Timers.MIN_TIME;
+  private int unsharedRoundCount;
 
   public ReadRounds(Timers timers, ReplicatedLog log, ProgressTable followers) {
     this.timers = timers;
@@ -57,17 +62,26 @@ public final class ReadRounds {
   }
 
   public void add(LogIndex readIndex, ReadCallback callback) {
+    if (hasReads()) {
+      unsharedRoundCount = 0;
+    }
     waitingReads.add(new PendingRead(readIndex, callback));
   }
 
   public void flush() {
     boolean isAppendDue = log.getLastIndex().isAfter(lastFlushedIndex);
     lastFlushedIndex = log.getLastIndex();
-    if (pendingRounds.isEmpty() && waitingReads.isEmpty()) {
+    if (isAppendDue) {
+      lastAppendTime = timers.now();
+    }
+    if (!hasReads()) {
       return;
     }
     confirmRounds();
     if (!waitingReads.isEmpty() && isNextRoundDue(isAppendDue)) {
+      if (isPaced()) {
+        unsharedRoundCount++;
+      }
       lastStartTime = timers.now();
       pendingRounds.addLast(new PendingRound(++startedRound, timers.now(), waitingReads));
       waitingReads = new ArrayList<>();
@@ -91,6 +105,10 @@ public final class ReadRounds {
     }
   }
 
+  private boolean hasReads() {
+    return !pendingRounds.isEmpty() || !waitingReads.isEmpty();
+  }
+
   private void confirmRounds() {
     long confirmedRound =
         Quorum.findAgreedValue(followers.getMembership(), this::getConfirmedRound);
@@ -105,15 +123,14 @@ public final class ReadRounds {
    * Rounds overlap freely while they take less than the least hedge delay. On a slower network the
    * reads of nearly a round trip share one, which bounds the packets of a group.
    *
-   * <p>On a saturated machine, every message delays the other groups. A round then waits for an
-   * append that is sent anyway, up to a bounded interval.
+   * <p>A paced round waits for an append that is sent anyway, up to a bounded interval.
    */
   private boolean isNextRoundDue(boolean isAppendDue) {
-    if (!timers.isCpuSaturated()) {
+    if (!isPaced()) {
       return pendingRounds.isEmpty()
           || timers.now() - lastStartTime >= majorityLatency.getLatency() - timing.hedgeDelay();
     }
-    long dueTime = lastStartTime + SATURATED_INTERVAL_FACTOR * timing.hedgeDelay();
+    long dueTime = lastStartTime + PACED_INTERVAL_FACTOR * timing.hedgeDelay();
     if (isAppendDue || (pendingRounds.isEmpty() && timers.isDue(dueTime))) {
       return true;
     }
@@ -121,6 +138,17 @@ public final class ReadRounds {
       timers.schedulePass(dueTime);
     }
     return false;
+  }
+
+  /**
+   * On a contended machine every message delays the writes of all groups. Below saturation, a group
+   * without writes is not paced, since that would limit the rate of its clients. A client that
+   * reads alone has nothing to share a round with.
+   */
+  private boolean isPaced() {
+    boolean hasRecentWrite = !timers.isDue(lastAppendTime + timing.heartbeatInterval());
+    return unsharedRoundCount < MAX_UNSHARED_ROUND_COUNT
+        && (timers.isCpuSaturated() || (timers.getContentionFactor() > 1 && hasRecentWrite));
   }
 
   private void hedgeRound(PendingRound oldest) {

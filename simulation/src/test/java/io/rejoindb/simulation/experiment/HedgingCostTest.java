@@ -13,7 +13,9 @@ import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.network.LinkQuality;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +84,36 @@ class HedgingCostTest {
   }
 
   @Test
+  void contendedLeaderPacesReadsOnlyBesideWrites() {
+    cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
+    leader.getProcess().setCpuWaitRatio(1.3);
+    List<Message> sent = new ArrayList<>();
+    cluster.getNetwork().addDropFilter((_, _, message) -> !sent.add(message));
+
+    runLoad();
+
+    assertThat(sent)
+        .filteredOn(
+            message -> message instanceof Message.Append append && append.entries().isEmpty())
+        .hasSizeLessThan(READ_COUNT);
+    loop.runFor(Timing.DEFAULT.heartbeatInterval());
+    for (int i = 0; i < 20; i++) {
+      submitRead();
+      assertThat(measureReadLatency()).isLessThan(MILLISECOND);
+    }
+  }
+
+  @Test
+  void saturatedLeaderStopsPacingAClientThatReadsAlone() {
+    cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
+    leader.getProcess().setCpuWaitRatio(3);
+
+    long[] latencies = LongStream.generate(this::measureReadLatency).limit(100).toArray();
+
+    assertThat(Arrays.stream(latencies).filter(latency -> latency > MILLISECOND)).hasSize(3);
+  }
+
+  @Test
   void witnessReplacesSilentFollowersLongBeforeHeartbeat() {
     cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
     runLoad();
@@ -111,6 +143,16 @@ class HedgingCostTest {
     assertThat(reads)
         .extracting(ClientRequest::getOutcome)
         .containsOnly(ClientRequest.Outcome.READ_CONFIRMED);
+  }
+
+  private long measureReadLatency() {
+    long startTime = loop.getTime();
+    ClientRequest read = submitRead();
+    while (read.getOutcome() != ClientRequest.Outcome.READ_CONFIRMED
+        && loop.getTime() - startTime < SECOND) {
+      loop.runFor(MILLISECOND / 20);
+    }
+    return loop.getTime() - startTime;
   }
 
   private ClientRequest submitRead() {
