@@ -60,12 +60,24 @@ final class HeapSizer {
   }
 
   private long computeAllowedGrowth(long maxEdenBytes) {
-    long busyGrowthBytes =
-        Math.min(
-            BUSY_GROWTH_FACTOR * (peakEdenBytes - MIN_EDEN_BYTES),
-            Math.min(MAX_BUSY_GROWTH_BYTES, maxEdenBytes));
+    long busyGrowthBytes = Math.min(computeBusyGrowth(peakEdenBytes), maxEdenBytes);
     return Math.max(
         Math.max(MIN_OLD_GROWTH_BYTES, edenBytes), Math.max(busyGrowthBytes, liveBytes / 2));
+  }
+
+  private static long computeBusyGrowth(long edenBytes) {
+    return Math.min(BUSY_GROWTH_FACTOR * (edenBytes - MIN_EDEN_BYTES), MAX_BUSY_GROWTH_BYTES);
+  }
+
+  /**
+   * Returns the free memory to keep beyond that for eden: what the old generation of a busy process
+   * will take again before its next complete collection. New pages would have to be zeroed.
+   *
+   * @param freeBytes the heap's limit less {@code oldBytes}
+   */
+  long computeSpareBytes(long oldBytes, long freeBytes) {
+    long growthBytes = liveBytes + computeBusyGrowth(edenBytes) - Math.max(liveBytes, oldBytes);
+    return Math.max(0, Math.min(growthBytes, freeBytes - 2 * edenBytes));
   }
 
   void recordCompleteCollection(long oldBytes) {

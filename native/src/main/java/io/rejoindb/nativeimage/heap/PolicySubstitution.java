@@ -26,15 +26,16 @@ final class PolicySubstitution {
     BasePolicy policy = (BasePolicy) (Object) this;
     long oldBytes = HeapImpl.getAccounting().getOldUsedBytes().rawValue();
     long youngLimit = policy.getMaximumYoungGenerationSize().rawValue();
+    long freeBytes = policy.getMaximumHeapSize().rawValue() - oldBytes;
     if (isComplete) {
       State.SIZER.recordCompleteCollection(oldBytes);
     } else {
-      long freeBytes = policy.getMaximumHeapSize().rawValue() - oldBytes;
       State.SIZER.recordYoungCollection(
           System.nanoTime(), oldBytes, Math.min(youngLimit, freeBytes) / 4 * 3);
     }
+    State.spareBytes = State.SIZER.computeSpareBytes(oldBytes, freeBytes);
     LargeChunkPool.getInstance()
-        .releaseSurplus(State.SIZER.getEdenBytes() - HeapSizer.MIN_EDEN_BYTES);
+        .releaseSurplus(State.SIZER.getEdenBytes() - HeapSizer.MIN_EDEN_BYTES + State.spareBytes);
     policy.edenSize = Word.unsigned(State.SIZER.getEdenBytes());
     policy.survivorSize = Word.unsigned(youngLimit / 4);
     policy.oldSize = Word.unsigned(oldBytes);
@@ -42,6 +43,9 @@ final class PolicySubstitution {
 
   static final class State {
     static final HeapSizer SIZER = new HeapSizer();
+
+    @SuppressWarnings("NonFinalStaticField") // Only the collector uses it.
+    static long spareBytes;
 
     private State() {}
   }
@@ -71,8 +75,8 @@ final class PolicySubstitution {
     public UnsignedWord getMaximumFreeAlignedChunksSize() {
       long survivorBytes =
           Math.max(edenSize.rawValue() / 4, HeapParameters.getAlignedHeapChunkSize().rawValue());
-      return Word.unsigned(
-          edenSize.rawValue() + survivorBytes - LargeChunkPool.getInstance().getRetainedBytes());
+      long freeBytes = edenSize.rawValue() + survivorBytes + State.spareBytes;
+      return Word.unsigned(freeBytes - LargeChunkPool.getInstance().getRetainedBytes());
     }
 
     /** The collector raises this to its minimum, which gives eden 4 MiB. */

@@ -55,6 +55,22 @@ class HeapSizerTest {
     assertThat(sizer.isCompleteCollectionDue()).isEqualTo(isExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2, 10, 1000, 0",
+    "4096, 10, 1000, 256",
+    "4096, 110, 1000, 156",
+    "4096, 300, 1000, 0",
+    "4096, 10, 300, 44"
+  })
+  void keepsFreeMemoryOnlyForTheGrowthOfABusyOldGenerationWithinTheHeap(
+      long mibPerSecond, long oldMib, long freeMib, long expectedMib) {
+    fillEdenRepeatedly(mibPerSecond, 256);
+    sizer.recordCompleteCollection(10 << 20);
+
+    assertThat(sizer.computeSpareBytes(oldMib << 20, freeMib << 20)).isEqualTo(expectedMib << 20);
+  }
+
   private void fillEdenRepeatedly(long mibPerSecond, long limitMib) {
     for (int count = 0; count < 10; count++) {
       nowNanos += SECOND_NANOS * sizer.getEdenBytes() / (mibPerSecond << 20);
