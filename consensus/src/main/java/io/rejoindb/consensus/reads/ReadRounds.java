@@ -25,8 +25,8 @@ public final class ReadRounds {
   /** The hedge delay in majority latencies. The last voter of a quorum is slower than that. */
   private static final int HEDGE_FACTOR = 3;
 
-  /** While rounds are paced, the hedge delays between those that share no append. */
-  private static final int PACED_INTERVAL_FACTOR = 4;
+  /** While rounds are paced, the hedge delays from one's end to one that shares no append. */
+  private static final int PACED_GAP_FACTOR = 3;
 
   /** Pacing is suspended after this many paced rounds during which no further read arrived. */
   private static final int MAX_UNSHARED_ROUND_COUNT = 4;
@@ -130,7 +130,8 @@ public final class ReadRounds {
       return pendingRounds.isEmpty()
           || timers.now() - lastStartTime >= majorityLatency.getLatency() - timing.hedgeDelay();
     }
-    long dueTime = lastStartTime + PACED_INTERVAL_FACTOR * timing.hedgeDelay();
+    long roundDuration = Math.max(timing.hedgeDelay(), majorityLatency.getLatency());
+    long dueTime = lastStartTime + roundDuration + PACED_GAP_FACTOR * timing.hedgeDelay();
     if (isAppendDue || (pendingRounds.isEmpty() && timers.isDue(dueTime))) {
       return true;
     }
@@ -148,7 +149,7 @@ public final class ReadRounds {
   private boolean isPaced() {
     boolean hasRecentWrite = !timers.isDue(lastAppendTime + timing.heartbeatInterval());
     return unsharedRoundCount < MAX_UNSHARED_ROUND_COUNT
-        && (timers.isCpuSaturated() || (timers.getContentionFactor() > 1 && hasRecentWrite));
+        && (timers.isCpuSaturated() || (timers.isCpuContended() && hasRecentWrite));
   }
 
   private void hedgeRound(PendingRound oldest) {

@@ -95,6 +95,11 @@ public final class Timers {
     return Math.max(1, cpuWaitRatio);
   }
 
+  /** Returns whether the core waits for a CPU longer than it runs. */
+  public boolean isCpuContended() {
+    return cpuWaitRatio > 1;
+  }
+
   /**
    * Returns whether the core mostly waits for a CPU, so that less work is quicker than an early
    * start.
