@@ -14,12 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements that a follower or a witness owes to the leader of the current term. */
 public final class LeaderLink {
-  /**
-   * On a contended machine, a read round that arrives with entries waits up to this many hedge
-   * delays for their acknowledgement, so that one response carries both.
-   */
-  private static final int MAX_ROUND_DELAY_FACTOR = 4;
-
   private final ReplicaState state;
   private final Timers timers;
   private final Messenger messenger;
@@ -30,7 +24,6 @@ public final class LeaderLink {
   private long readRound;
   private LogIndex reportedMatchIndex = LogIndex.ZERO;
   private boolean responseDue;
-  private long roundDeadline = Timers.NEVER;
 
   /** When the first message since the last response arrived. */
   private long unansweredSinceTime = Timers.NEVER;
@@ -52,7 +45,6 @@ public final class LeaderLink {
       readRound = 0;
       reportedMatchIndex = LogIndex.ZERO;
       responseDue = false;
-      roundDeadline = Timers.NEVER;
       unansweredSinceTime = Timers.NEVER;
     });
   }
@@ -74,11 +66,8 @@ public final class LeaderLink {
     }
     leader = sender;
     recordContact(sender);
-    if (round > readRound) {
-      readRound = round;
-      long delay = timers.isCpuContended() ? MAX_ROUND_DELAY_FACTOR * timing.hedgeDelay() : 0;
-      roundDeadline = Math.min(roundDeadline, timers.now() + delay);
-    }
+    responseDue |= round > readRound;
+    readRound = Math.max(readRound, round);
     return true;
   }
 
@@ -100,15 +89,13 @@ public final class LeaderLink {
 
   /** Sends one response for the whole pass, if the leader is waiting for anything in it. */
   void flush(LogIndex matchIndex) {
-    if (responseDue || timers.isDue(roundDeadline) || matchIndex.isAfter(reportedMatchIndex)) {
+    if (responseDue || matchIndex.isAfter(reportedMatchIndex)) {
       sendResponse(matchIndex, null);
     }
-    timers.schedulePass(roundDeadline);
   }
 
   void sendResponse(LogIndex matchIndex, Message.@Nullable Mismatch mismatch) {
     responseDue = false;
-    roundDeadline = Timers.NEVER;
     unansweredSinceTime = Timers.NEVER;
     if (leader != null) {
       reportedMatchIndex = matchIndex;

@@ -10,7 +10,6 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
-import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.network.LinkQuality;
 import java.util.ArrayList;
@@ -102,37 +101,6 @@ class HedgingCostTest {
       submitRead();
       assertThat(measureReadLatency()).isLessThan(MILLISECOND);
     }
-  }
-
-  @Test
-  void contendedFollowersAnswerARoundTogetherWithItsEntries() {
-    cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
-    cluster.listProcesses().forEach(process -> process.setCpuWaitRatio(1.3));
-    List<Message> sent = new ArrayList<>();
-    cluster.getNetwork().addDropFilter((_, _, message) -> !sent.add(message));
-
-    runLoad();
-
-    // Three followers would otherwise answer each write's append twice.
-    assertThat(sent)
-        .filteredOn(Message.AppendResponse.class::isInstance)
-        .hasSizeLessThan(
-            (int) sent.stream().filter(Message.Append.class::isInstance).count()
-                + READ_COUNT / READS_PER_WRITE);
-  }
-
-  @Test
-  void contendedFollowersConfirmAReadWhileTheirSyncsHang() {
-    cluster.getNetwork().setQuality(new LinkQuality(MILLISECOND / 10, 0, 0, 0, 0));
-    for (ReplicaProcess process : cluster.listProcesses()) {
-      process.setCpuWaitRatio(1.3);
-      process.setSyncDelay(SECOND);
-    }
-    submitRead();
-    submitRead();
-    submitWrite();
-
-    assertThat(measureReadLatency()).isLessThan(10 * MILLISECOND);
   }
 
   @Test
