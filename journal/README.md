@@ -91,6 +91,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [connection-storms](connection-storms.md): TLS reconnections, dead clients, stops and overloads with thousands of connections
 - [peer-connections](peer-connections.md): Connections between processes that share names
 - [congested-disks](congested-disks.md): Batches for one follower, paced writes and the inode's write on a shared disk
+- [steady-costs](steady-costs.md): The heap of a hot group, the code's layout, earlier pacing, and what limits an average group
 - [fewer-messages](fewer-messages.md): Read quorums, thrifty replication and paced read rounds
 - [hedging](hedging.md): Hedging and read rounds on a slow network
 - [gossip](gossip.md): Gossip between groups

@@ -26,7 +26,7 @@ Commit 2c9fed37 has these variants. Each had two or three slots of 2 s in a run,
 | The same, and one follower in batches | 9.8, 6.7, 5.6 | Only a measurement |
 
 The last two avoid the inode's write, which ext4 without a journal adds for the changed modification time. But the batch's durability would then rest on a side effect of another file's `fdatasync`, and not on that call's contract.
-Mounting with `lazytime` should save that write too, and was not tried.
+Mounting with `lazytime` [does not save](steady-costs.md#other-options) that write.
 
 ## Second series: a quiet host
 
