@@ -1,5 +1,6 @@
 package io.rejoindb.storage;
 
+import java.util.Random;
 import static io.rejoindb.storage.Fixtures.BLOCK;
 import static io.rejoindb.storage.Fixtures.createEntries;
 import static io.rejoindb.storage.Fixtures.createOwner;
@@ -66,6 +67,28 @@ class VolumeTest {
     DurableState after = subject.volume.getState();
     assertThat(after.generations()).hasSize(2).doesNotHaveDuplicates();
     assertThat(after).isEqualTo(before.withNewGeneration(after.generations().getLast()));
+  }
+
+  @Test
+  void anOpenAfterACleanShutdownSkipsTheUnusedPartsOfTheLog(@TempDir Path otherDirectory) throws IOException {
+    StorageOptions options = StorageOptions.DEFAULT;
+    try (LocalDisk disk = LocalDisk.lock(otherDirectory)) {
+      try (Volume volume = Volume.open(disk, OWNER, subject.stores, options, new Random(1))) {
+        volume.appendEntries(createEntries(1, 1, 3, 10));
+        volume.runMaintenance();
+      }
+      long startBytes = readThreadInputBytes();
+
+      try (Volume volume = Volume.open(disk, OWNER, subject.stores, options, new Random(2))) {
+        assertThat(readThreadInputBytes() - startBytes).isLessThan(options.log().minSegmentBytes());
+        assertThat(volume.getLogSummary().lastPosition()).isEqualTo(createPosition(1, 3));
+      }
+    }
+  }
+
+  private static long readThreadInputBytes() throws IOException {
+    String line = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
+    return Long.parseLong(line.substring("rchar: ".length()));
   }
 
   @Test

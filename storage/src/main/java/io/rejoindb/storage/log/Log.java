@@ -1,5 +1,7 @@
 package io.rejoindb.storage.log;
 
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -78,7 +80,17 @@ public final class Log extends LogReader implements Closeable {
    */
   public static Log open(Disk disk, String directory, LogOptions options, long saltSeed)
       throws IOException {
-    LogTail tail = LogTail.scan(disk, directory, options);
+    return open(disk, directory, options, saltSeed, null);
+  }
+
+  /**
+   * Opens the log, and reads less if {@link #setShutdownGeneration} has named {@code
+   * lastGeneration}. The caller saves another generation before it appends.
+   */
+  public static Log open(
+      Disk disk, String directory, LogOptions options, long saltSeed, @Nullable GenerationId lastGeneration)
+      throws IOException {
+    LogTail tail = LogTail.scan(disk, directory, options, lastGeneration);
     List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();
     SegmentPool pool =
         new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
@@ -243,6 +255,11 @@ public final class Log extends LogReader implements Closeable {
   /** Keeps {@link #close} from writing, so that data which is set aside stays as it was found. */
   public void omitFinalMark() {
     newestFile.omitFinalMark();
+  }
+
+  /** Makes {@link #close} record a clean shutdown of {@code generation}. No append may follow. */
+  public void setShutdownGeneration(GenerationId generation) {
+    newestFile.setShutdownMark(writer.getEnd(), generation);
   }
 
   @Override
