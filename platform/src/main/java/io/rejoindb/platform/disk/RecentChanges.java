@@ -1,5 +1,9 @@
 package io.rejoindb.platform.disk;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.io.InterruptedIOException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -17,6 +21,9 @@ import java.util.stream.Stream;
  * Syncs the recently changed part of a volume. Each sync flushes the device, so the rest is not.
  */
 final class RecentChanges {
+  /** The kernel merges concurrent flushes, whereas serial syncs each wait for one. */
+  private static final int THREAD_COUNT = 8;
+
   private RecentChanges() {}
 
   /** Syncs what has changed after {@code startTime}, and returns its paths below {@code root}. */
@@ -24,10 +31,35 @@ final class RecentChanges {
     List<String> paths = new ArrayList<>();
     // The dot makes the root a directory instead of the descriptor's symbolic link.
     collectChanges(root.resolve("."), Disk.ROOT, startTime, paths);
-    for (String path : paths) {
-      syncFile(root.resolve(path));
-    }
+    syncFiles(paths.stream().map(root::resolve).toList(), RecentChanges::syncFile);
     return paths;
+  }
+
+  interface FileSyncer {
+    void syncFile(Path file) throws IOException;
+  }
+
+  /** Returns or throws once every sync has ended. Unlike pooled threads, these exit at once. */
+  static void syncFiles(List<Path> files, FileSyncer syncer) throws IOException {
+    List<Future<?>> syncs = new ArrayList<>();
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("volume-sync").daemon().factory())) {
+      for (Path file : files) {
+        syncs.add(
+            threads.submit(() -> {
+              syncer.syncFile(file);
+              return file;
+            }));
+      }
+    }
+    for (Future<?> sync : syncs) {
+      switch (sync.state()) {
+        case SUCCESS -> {}
+        case FAILED -> throw sync.exceptionNow() instanceof IOException failure ? failure : new IOException("cannot sync the volume", sync.exceptionNow());
+        case RUNNING, CANCELLED -> throw new InterruptedIOException("the volume's sync was interrupted");
+      }
+    }
   }
 
   private static void syncFile(Path file) throws IOException {
