@@ -16,7 +16,7 @@ public final class RestartOrder {
   private static final int MAX_PAUSE_FACTOR = 6;
 
   /** Starts that are closer than this count as simultaneous. */
-  static final long UPTIME_RESOLUTION = Duration.ofSeconds(2).toNanos();
+  private static final long UPTIME_RESOLUTION = Duration.ofSeconds(2).toNanos();
 
   /**
    * Of gaps that are equal within this factor, the latest counts: those members surely restarted.

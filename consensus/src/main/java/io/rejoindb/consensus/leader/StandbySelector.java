@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.leader;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.health.LeaderHealth;
@@ -26,10 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Names the leader's successor for one term. A new standby has to be connected to, so one that can
- * lead is replaced only by a voter that has ranked strictly higher for a while.
+ * lead is replaced only by a voter that has ranked strictly higher for a while, or by the previous
+ * standby after its restart.
  */
 public final class StandbySelector {
   private static final int SWITCH_DELAYS_PER_WARM_UP = 5;
+
+  /** Uptimes within this time count as equal. A restart and its checks take longer. */
+  private static final long TIE_RESOLUTION = Duration.ofMillis(500).toNanos();
 
   private final ReplicaState state;
   private final Timers timers;
@@ -42,6 +47,10 @@ public final class StandbySelector {
   private @Nullable Progress standby;
   private @Nullable MemberName preferredName;
   private @Nullable Peer failedTarget;
+
+  /** The last standby that ceased to be a candidate, until its member is named again. */
+  private @Nullable Peer lostStandby;
+
   private long outrankedSinceTime = Timers.NEVER;
   private long lastSelectionTime;
 
@@ -149,7 +158,13 @@ public final class StandbySelector {
     List<Progress> candidates = listCandidates();
     Comparator<Progress> ranks = compareRanks();
     Progress best = candidates.stream().min(ranks.thenComparing(compareEquals())).orElse(null);
-    if (standby == null || (!candidates.contains(standby) && !mayWaitForCpu(standby))) {
+    Progress returned = candidates.stream().filter(this::isRestartedStandby).findAny().orElse(null);
+    if (returned != null && best != null && ranks.compare(best, returned) == 0) {
+      // A rolling restart that repeats its order reaches the interim standby first.
+      lostStandby = null;
+      setStandby(returned);
+    } else if (standby == null || (!candidates.contains(standby) && !mayWaitForCpu(standby))) {
+      lostStandby = standby == null ? lostStandby : standby.getPeer();
       setStandby(best);
     } else if (best != null && candidates.contains(standby) && ranks.compare(best, standby) == 0) {
       outrankedSinceTime = Timers.NEVER;
@@ -160,6 +175,12 @@ public final class StandbySelector {
         setStandby(best);
       }
     }
+  }
+
+  private boolean isRestartedStandby(Progress voter) {
+    return lostStandby != null
+        && voter.getPeer().name().equals(lostStandby.name())
+        && !voter.getPeer().equals(lostStandby);
   }
 
   /** On saturated machines every voter lags at times, and each new standby adds to the load. */
@@ -188,15 +209,17 @@ public final class StandbySelector {
   }
 
   /**
-   * A rolling restart that repeats the last order reaches the youngest member last. After a cold
-   * start, one in ascending or descending seat order reaches the farthest seat last.
+   * A rolling restart that repeats the last order reaches the member that started just before the
+   * leader, or else the youngest, last after the leader. After a cold start, one in ascending or
+   * descending seat order reaches the farthest seat last.
    */
   private Comparator<Progress> compareEquals() {
     List<Seat> seats = followers.getMembership().seats();
     int ownIndex = seats.indexOf(getSeat(state.getName()));
     long maxUptime = streamFollowerUptimes().max().orElse(0);
     return Comparator.comparing(StandbySelector::isCold)
-        .thenComparingLong(voter -> (getUptime(voter) - maxUptime) / RestartOrder.UPTIME_RESOLUTION)
+        .thenComparing(voter -> getUptime(voter) < timers.now() + TIE_RESOLUTION)
+        .thenComparingLong(voter -> (getUptime(voter) - maxUptime) / TIE_RESOLUTION)
         .thenComparingInt(
             voter -> -Math.abs(seats.indexOf(getSeat(voter.getPeer().name())) - ownIndex));
   }

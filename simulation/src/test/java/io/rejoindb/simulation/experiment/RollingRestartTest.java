@@ -72,9 +72,19 @@ class RollingRestartTest {
     addGroup(0);
     long earlierCount = countLeaderChanges();
 
-    for (int i = 0; i < 4; i++) {
-      placements.forEach(placement -> restartMember(placement, 4 * SECOND));
-    }
+    runRolls(4, 4 * SECOND);
+
+    assertThat(countLeaderChanges() - earlierCount).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000, 1500, 2500})
+  void repeatedRollsMoveTheLeaderAtEveryFourthRestartEvenWithShortPauses(int pauseMillis) {
+    addGroup(0);
+    runRolls(2, pauseMillis * MILLISECOND);
+    long earlierCount = countLeaderChanges();
+
+    runRolls(4, pauseMillis * MILLISECOND);
 
     assertThat(countLeaderChanges() - earlierCount).isEqualTo(5);
   }
@@ -91,6 +101,12 @@ class RollingRestartTest {
 
       assertThat(follower.getProcess().getCore().getStandby().name().value())
           .isEqualTo(followers.getFirst().name());
+    }
+  }
+
+  private void runRolls(int rollCount, long pause) {
+    for (int i = 0; i < rollCount; i++) {
+      placements.forEach(placement -> restartMember(placement, pause));
     }
   }
 
