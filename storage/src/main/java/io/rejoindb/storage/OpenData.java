@@ -39,7 +39,9 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       boolean opensStore)
       throws IOException {
     CompletableFuture<Log> openedLog =
-        CompletableFuture.supplyAsync(() -> openLog(directory, options, saltSeed, identity.state().findLastGeneration()), executor);
+        CompletableFuture.supplyAsync(
+            () -> openLog(directory, options, saltSeed, identity.state().findLastGeneration()),
+            executor);
     StateStore store = null;
     try {
       // A direct executor has failed by now, and nothing more may then be written.
@@ -105,7 +107,11 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
     return stores.verifyExcept(directory.disk(), directory.findStorePath(), _ -> true);
   }
 
-  private static Log openLog(DataDirectory directory, LogOptions options, long saltSeed, @Nullable GenerationId lastGeneration) {
+  private static Log openLog(
+      DataDirectory directory,
+      LogOptions options,
+      long saltSeed,
+      @Nullable GenerationId lastGeneration) {
     try {
       return Log.open(directory.disk(), directory.getLogPath(), options, saltSeed, lastGeneration);
     } catch (IOException failure) {

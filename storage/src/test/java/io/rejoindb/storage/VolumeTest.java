@@ -1,6 +1,5 @@
 package io.rejoindb.storage;
 
-import java.util.Random;
 import static io.rejoindb.storage.Fixtures.BLOCK;
 import static io.rejoindb.storage.Fixtures.createEntries;
 import static io.rejoindb.storage.Fixtures.createOwner;
@@ -34,6 +33,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,7 +70,8 @@ class VolumeTest {
   }
 
   @Test
-  void anOpenAfterACleanShutdownSkipsTheUnusedPartsOfTheLog(@TempDir Path otherDirectory) throws IOException {
+  void anOpenAfterACleanShutdownSkipsTheUnusedPartsOfTheLog(@TempDir Path otherDirectory)
+      throws IOException {
     StorageOptions options = StorageOptions.DEFAULT;
     try (LocalDisk disk = LocalDisk.lock(otherDirectory)) {
       try (Volume volume = Volume.open(disk, OWNER, subject.stores, options, new Random(1))) {

@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.leader;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.health.LeaderHealth;
@@ -19,6 +18,7 @@ import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

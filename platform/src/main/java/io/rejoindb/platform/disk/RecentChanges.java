@@ -1,12 +1,9 @@
 package io.rejoindb.platform.disk;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.io.InterruptedIOException;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,6 +12,9 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /**
@@ -56,8 +56,12 @@ final class RecentChanges {
     for (Future<?> sync : syncs) {
       switch (sync.state()) {
         case SUCCESS -> {}
-        case FAILED -> throw sync.exceptionNow() instanceof IOException failure ? failure : new IOException("cannot sync the volume", sync.exceptionNow());
-        case RUNNING, CANCELLED -> throw new InterruptedIOException("the volume's sync was interrupted");
+        case FAILED ->
+            throw sync.exceptionNow() instanceof IOException failure
+                ? failure
+                : new IOException("cannot sync the volume", sync.exceptionNow());
+        case RUNNING, CANCELLED ->
+            throw new InterruptedIOException("the volume's sync was interrupted");
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.rejoindb.storage.log;
 
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -10,6 +9,7 @@ import io.rejoindb.platform.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A writable log. One thread appends; another may compact and prepare segments; any may read.
@@ -88,7 +88,11 @@ public final class Log extends LogReader implements Closeable {
    * lastGeneration}. The caller saves another generation before it appends.
    */
   public static Log open(
-      Disk disk, String directory, LogOptions options, long saltSeed, @Nullable GenerationId lastGeneration)
+      Disk disk,
+      String directory,
+      LogOptions options,
+      long saltSeed,
+      @Nullable GenerationId lastGeneration)
       throws IOException {
     LogTail tail = LogTail.scan(disk, directory, options, lastGeneration);
     List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();

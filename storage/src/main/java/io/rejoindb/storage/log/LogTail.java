@@ -40,7 +40,9 @@ record LogTail(
    *
    * @param lastGeneration see {@link Log#open(Disk, String, LogOptions, long, GenerationId)}
    */
-  static LogTail scan(Disk disk, String directory, LogOptions options, @Nullable GenerationId lastGeneration) throws IOException {
+  static LogTail scan(
+      Disk disk, String directory, LogOptions options, @Nullable GenerationId lastGeneration)
+      throws IOException {
     if (!disk.isDirectory(directory)) {
       throw new CorruptDataException(directory + " is missing");
     }

@@ -1,8 +1,5 @@
 package io.rejoindb.storage.log;
 
-import java.util.UUID;
-import java.util.HashMap;
-import java.util.Map;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.platform.disk.Checksums;
 import io.rejoindb.platform.disk.Disk;
@@ -15,8 +12,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * has two slots that are overwritten alternately, so a torn write leaves the previous one.
  *
  * <p>The mark of a clean shutdown also names the volume's last generation. Every process saves a
- * new generation before it appends, so that mark is an upper bound while its generation is the last.
+ * new generation before it appends, so that mark is an upper bound while its generation is the
+ * last.
  */
 final class NewestSegmentFile implements Closeable {
   private static final String FILE_NAME = "newest-segment";
@@ -103,7 +104,8 @@ final class NewestSegmentFile implements Closeable {
         }
         if (hasChecksumAt(block, GENERATION_CHECKSUM_OFFSET)) {
           UUID generation =
-              new UUID(block.getLong(GENERATION_OFFSET), block.getLong(GENERATION_OFFSET + Long.BYTES));
+              new UUID(
+                  block.getLong(GENERATION_OFFSET), block.getLong(GENERATION_OFFSET + Long.BYTES));
           shutdownMarks.put(new GenerationId(generation), mark);
         }
         copySlots.add(readSlot(file, getCopyOffset(options, slot), options.getMaxCopyBytes()));

@@ -174,7 +174,9 @@ final class SegmentReader implements Closeable {
       long usefulBytes =
           start <= knownEndOffset ? knownEndOffset + options.blockSize() - start : Long.MAX_VALUE;
       int windowBytes =
-          (int) Math.min(Math.max(byteCount, Math.min(readAheadBytes, usefulBytes)), sizeBytes - start);
+          (int)
+              Math.min(
+                  Math.max(byteCount, Math.min(readAheadBytes, usefulBytes)), sizeBytes - start);
       if (window.capacity() < windowBytes) {
         window = ByteBuffer.allocate(windowBytes);
       }
