@@ -6,7 +6,8 @@ import java.util.stream.LongStream;
 
 /**
  * Infers from uptimes which members a rolling restart has reached: those after the longest gap
- * between two starts. That needs neither the order nor the pace of the restarts.
+ * between two starts. That needs neither the order nor the pace of the restarts. If no gap stands
+ * out, it has reached all of them.
  */
 public final class RestartOrder {
   /** Uptimes above this many warm-up times count as equal: an hour by default. */
@@ -23,6 +24,9 @@ public final class RestartOrder {
    */
   private static final double GAP_MARGIN = 1.25;
 
+  /** The gaps within one rolling restart differ by at most this factor. */
+  private static final int PACE_MARGIN = 3;
+
   private final long maxRestartedUptime;
   private final boolean rollInProgress;
 
@@ -31,15 +35,18 @@ public final class RestartOrder {
     long maxUptime = MAX_UPTIME_FACTOR * timing.warmUpTime();
     long[] sorted = uptimes.map(uptime -> Math.min(uptime, maxUptime)).sorted().toArray();
     long longestGap = 0;
+    long shortestGap = maxUptime;
     long boundary = Long.MIN_VALUE;
     for (int i = 1; i < sorted.length; i++) {
+      shortestGap = Math.min(shortestGap, sorted[i] - sorted[i - 1]);
       if (sorted[i] - sorted[i - 1]
           > Math.max(UPTIME_RESOLUTION, (long) (GAP_MARGIN * longestGap))) {
         longestGap = sorted[i] - sorted[i - 1];
         boundary = sorted[i - 1];
       }
     }
-    maxRestartedUptime = boundary;
+    boolean isPaceEven = sorted.length > 2 && longestGap <= PACE_MARGIN * shortestGap;
+    maxRestartedUptime = isPaceEven ? Long.MAX_VALUE : boundary;
     // The starts of a cold start are closer than a warm-up time.
     rollInProgress = longestGap > timing.warmUpTime() && sorted[0] < getMaxPause(timing);
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.experiment;
 
+import java.util.function.LongSupplier;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,21 +73,22 @@ class RollingRestartTest {
     addGroup(0);
     long earlierCount = countLeaderChanges();
 
-    runRolls(4, 4 * SECOND);
+    runRolls(4, () -> 4 * SECOND);
 
     assertThat(countLeaderChanges() - earlierCount).isEqualTo(5);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {500, 1000, 1500, 2500})
-  void repeatedRollsMoveTheLeaderAtEveryFourthRestartEvenWithShortPauses(int pauseMillis) {
+  @ValueSource(ints = {500, 1000, 1500, 2000, 3000})
+  void repeatedRollsMoveTheLeaderAtEveryFourthRestartEvenWithShortPauses(int minPauseMillis) {
     addGroup(0);
-    runRolls(2, pauseMillis * MILLISECOND);
+    LongSupplier pauses = () -> random.nextLong(minPauseMillis, 2L * minPauseMillis) * MILLISECOND;
+    runRolls(2, pauses);
     long earlierCount = countLeaderChanges();
 
-    runRolls(4, pauseMillis * MILLISECOND);
+    runRolls(8, pauses);
 
-    assertThat(countLeaderChanges() - earlierCount).isEqualTo(5);
+    assertThat(countLeaderChanges() - earlierCount).isEqualTo(10);
   }
 
   @Test
@@ -104,9 +106,9 @@ class RollingRestartTest {
     }
   }
 
-  private void runRolls(int rollCount, long pause) {
+  private void runRolls(int rollCount, LongSupplier pauses) {
     for (int i = 0; i < rollCount; i++) {
-      placements.forEach(placement -> restartMember(placement, pause));
+      placements.forEach(placement -> restartMember(placement, pauses.getAsLong()));
     }
   }
 
