@@ -13,7 +13,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class CommitRateMonitorTest {
-  private final ConnectionLoops loops = new ConnectionLoops(Channels.createEventLoop("core"), 1);
+  private static final String WORKER_NAME = "commit-rate-worker";
+
+  private final ConnectionLoops loops = new ConnectionLoops(Channels.createEventLoop("core"), 1, _ -> Channels.createEventLoop(WORKER_NAME));
   private final CommitRateMonitor monitor = new CommitRateMonitor(loops);
   private long commitIndex;
 
@@ -30,6 +32,13 @@ class CommitRateMonitorTest {
 
     commitEntries(150);
     assertThat(loops.chooseLoop(1)).isEqualTo(loops.getCoreLoop());
+  }
+
+  @Test
+  void startsNoThreadOnAFollowerOfAHotGroup() {
+    commitEntries(0, 3_000, 3_000);
+
+    assertThat(Thread.getAllStackTraces().keySet()).extracting(Thread::getName).doesNotContain(WORKER_NAME);
   }
 
   @Test

@@ -128,12 +128,9 @@ public final class ConnectionLoops {
         : chooseBulkLoop(connectionId);
   }
 
-  /** Uses the worker loops whatever this process's own load is, and starts them ahead of need. */
+  /** Uses the worker loops whatever this process's own load is. */
   public void setGroupHot(boolean isHot) {
     isGroupHot = isHot && !workerLoops.isEmpty();
-    if (isHot) {
-      workerLoops.forEach(loop -> loop.getEventLoop().execute(() -> loop.addWork(1)));
-    }
   }
 
   /**
@@ -195,7 +192,7 @@ public final class ConnectionLoops {
 
   public void stopWorkerLoops() {
     workerLoops.stream()
-        .filter(loop -> !isFixed && loop.getWorkCount() > 0)
+        .filter(loop -> !isFixed && (loop.getWorkCount() > 0 || loop.mayHaveConnections()))
         .forEach(loop -> loop.getEventLoop().shutdownGracefully(0, 1, TimeUnit.SECONDS));
   }
 
