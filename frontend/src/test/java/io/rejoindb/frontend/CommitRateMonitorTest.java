@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 class CommitRateMonitorTest {
   private static final String WORKER_NAME = "commit-rate-worker";
 
-  private final ConnectionLoops loops = new ConnectionLoops(Channels.createEventLoop("core"), 1, _ -> Channels.createEventLoop(WORKER_NAME));
+  private final ConnectionLoops loops =
+      new ConnectionLoops(
+          Channels.createEventLoop("core"), 1, _ -> Channels.createEventLoop(WORKER_NAME));
   private final CommitRateMonitor monitor = new CommitRateMonitor(loops);
   private long commitIndex;
 
@@ -38,7 +40,9 @@ class CommitRateMonitorTest {
   void startsNoThreadOnAFollowerOfAHotGroup() {
     commitEntries(0, 3_000, 3_000);
 
-    assertThat(Thread.getAllStackTraces().keySet()).extracting(Thread::getName).doesNotContain(WORKER_NAME);
+    assertThat(Thread.getAllStackTraces().keySet())
+        .extracting(Thread::getName)
+        .doesNotContain(WORKER_NAME);
   }
 
   @Test
