@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 final class RecentChanges {
   /** The kernel merges concurrent flushes, whereas serial syncs each wait for one. */
-  private static final int THREAD_COUNT = 8;
+  private static final int THREAD_COUNT = 6;
 
   private RecentChanges() {}
 
