@@ -87,6 +87,18 @@ class NativeRuntimeTest {
     }
   }
 
+  /** Growing the table later would stall the thread that accepts a connection. */
+  @Test
+  void startsWithADescriptorTableForThousandsOfConnections() throws Exception {
+    LocalCluster cluster = createCluster(GROUP_OF_THREE, "ulimit -n 4096 && ulimit -S -n 1024");
+    ServerProcess process = cluster.start(cluster.getLocalNames().getFirst());
+    process.waitForEvent("LISTENING", LocalCluster.TIMEOUT);
+
+    String status = Files.readString(Path.of("/proc/" + process.getHandle().pid(), "status"));
+
+    assertThat(Integer.parseInt(findMatch("FDSize:\\s+(\\d+)", status))).isGreaterThanOrEqualTo(4096);
+  }
+
   /** The process has a mount namespace of its own, in which files stand in for its cgroup. */
   @ParameterizedTest
   @CsvSource({"2, 512, 1, 2520", "4, 768, 2, 3780"})
