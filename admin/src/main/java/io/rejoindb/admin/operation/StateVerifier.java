@@ -132,16 +132,17 @@ public final class StateVerifier {
     GroupView finalView = client.observeGroup(initialView.group());
     reports.replaceAll((name, report) ->
         report.state() == State.COMPUTED
-                && !findGenerations(initialView, name).equals(findGenerations(finalView, name))
+                && !findGeneration(initialView, name).equals(findGeneration(finalView, name))
             ? DigestReport.ofUnavailable(
                 report.index(), "it stopped, restarted or was rebuilt during the verification")
             : report);
   }
 
-  private static Optional<List<GenerationId>> findGenerations(GroupView view, MemberName name) {
+  /** Returns only the last one, since a member prunes the others just after its admission. */
+  private static Optional<GenerationId> findGeneration(GroupView view, MemberName name) {
     return view.getObservation(name)
         .findCore(view.group())
-        .map(core -> core.report().generations());
+        .map(core -> core.report().generation());
   }
 
   private DigestReport appendMarker(GroupView view) {

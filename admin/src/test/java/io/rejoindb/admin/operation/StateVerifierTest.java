@@ -1,5 +1,11 @@
 package io.rejoindb.admin.operation;
 
+import io.rejoindb.admin.Poller;
+import java.util.function.Supplier;
+import java.util.UUID;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.admin.FakeProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
@@ -33,6 +39,26 @@ class StateVerifierTest {
             DigestReport.class);
     StateVerifier verifier =
         new StateVerifier(cluster.client, () -> FakeCluster.createPoller(Duration.ofSeconds(1)));
+
+    assertThat(verifier.verifyGroup(new GroupId(0)).verdict()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, IDENTICAL", "true, INCOMPLETE"})
+  void onlyANewGenerationDiscardsADigest(boolean opensGeneration, StateVerifier.Verdict expected) throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.digestReport = DigestReport.ofVerified(new LogIndex(7), "ab", 1);
+    FakeProcess member = cluster.getProcess("orders-0-1");
+    GenerationId current = member.generations.getLast();
+    GenerationId other = new GenerationId(new UUID(1, 1));
+    member.generations = List.of(other, current);
+    Supplier<Poller> pollers =
+        () -> {
+          member.generations = opensGeneration ? List.of(current, other) : List.of(current);
+          return FakeCluster.createPoller(Duration.ofSeconds(1));
+        };
+
+    StateVerifier verifier = new StateVerifier(cluster.client, pollers);
 
     assertThat(verifier.verifyGroup(new GroupId(0)).verdict()).isEqualTo(expected);
   }
