@@ -96,7 +96,8 @@ class NativeRuntimeTest {
 
     String status = Files.readString(Path.of("/proc/" + process.getHandle().pid(), "status"));
 
-    assertThat(Integer.parseInt(findMatch("FDSize:\\s+(\\d+)", status))).isGreaterThanOrEqualTo(4096);
+    assertThat(Integer.parseInt(findMatch("FDSize:\\s+(\\d+)", status)))
+        .isGreaterThanOrEqualTo(4096);
   }
 
   /** The process has a mount namespace of its own, in which files stand in for its cgroup. */

@@ -140,9 +140,7 @@ public final class StateVerifier {
 
   /** Returns only the last one, since a member prunes the others just after its admission. */
   private static Optional<GenerationId> findGeneration(GroupView view, MemberName name) {
-    return view.getObservation(name)
-        .findCore(view.group())
-        .map(core -> core.report().generation());
+    return view.getObservation(name).findCore(view.group()).map(core -> core.report().generation());
   }
 
   private DigestReport appendMarker(GroupView view) {

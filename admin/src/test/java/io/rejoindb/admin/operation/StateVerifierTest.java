@@ -1,23 +1,23 @@
 package io.rejoindb.admin.operation;
 
-import io.rejoindb.admin.Poller;
-import java.util.function.Supplier;
-import java.util.UUID;
-import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.model.GenerationId;
-import io.rejoindb.admin.FakeProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +45,8 @@ class StateVerifierTest {
 
   @ParameterizedTest
   @CsvSource({"false, IDENTICAL", "true, INCOMPLETE"})
-  void onlyANewGenerationDiscardsADigest(boolean opensGeneration, StateVerifier.Verdict expected) throws IOException {
+  void onlyANewGenerationDiscardsADigest(boolean opensGeneration, StateVerifier.Verdict expected)
+      throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.digestReport = DigestReport.ofVerified(new LogIndex(7), "ab", 1);
     FakeProcess member = cluster.getProcess("orders-0-1");
