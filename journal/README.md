@@ -31,6 +31,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [needless-elections](needless-elections.md): Elections on a busy machine
 - [restart-time](restart-time.md): From exec to voter with 7.5 GB
 - [start-cost](start-cost.md): The CPU time of a start
+- [native-restart](native-restart.md): A restart of the native executable, and what limits a roll on one disk
 
 ## Storage and catch-up
 
