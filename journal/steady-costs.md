@@ -89,7 +89,7 @@ Each row is one run, with two clusters of the old rule and one of the new.
 | Option | Result | Verdict |
 | --- | --- | --- |
 | One large pass of replies no longer moves a connection to a bulk loop for 10 s | After any stall, such a move had cost 5 to 19 millicores per group, and 79 on the busy Xeon VM. Those figures are the loop's own time, of which a part moves to the core's thread. | Kept |
-| A follower confirms a round in the acknowledgement of the entries that came with it (DEFER_COMMIT) | Always on, it saved 1 to 5%. In the last two rows above: 434, 438, 482 and 485 millicores, and a read p50 of 4.1 ms on the disk. | Removed |
+| A follower confirms a round in the acknowledgement of the entries that came with it (0ceb756b) | Always on, it saved 1 to 5%. In the last two rows above: 434, 438, 482 and 485 millicores, and a read p50 of 4.1 ms on the disk. | Removed |
 | Scheduler slices of 0.1 ms for log writers and 0.5 ms for cores, so that they preempt others | 561, 584 and 580 millicores against 545, 561 and 571; write p99 11.0, 11.3 and 12.7 ms against 12.0, 11.5 and 11.6 | Rejected |
 | `malloc` keeps the memory of memtables | 143 and 144 thousand top writes against 149 and 159 | Rejected |
 | `lazytime`, against the third device write of a batch | On a loop device, ext4 wrote 3.0 blocks per batch without a journal, also with `lazytime`, and 2.0 with a journal | The VMs' root file system causes it |
