@@ -43,7 +43,7 @@ One build had a switch for each change. The starts are of an idle follower with 
 | A clean shutdown's end mark bounds the log's scan | 55 (48 to 66) | A roll reads 5 MiB per restart instead of 12 | Kept |
 | Recent files are synced on six threads | 56 (50 to 70) | Together with the row above, opening in a roll takes half as long. Alone, with eight threads, on a contended host: 261 ms against 434, once. | Kept |
 | The standby follows the order of the starts | | Eight simulated rolls with uneven pauses move the leader 10 times, which is the least possible. Four had moved it up to 11 times. | Kept |
-| RocksDB is loaded on a thread that starts before the runtime | 56 (49 to 65) | None: the runtime's own start then waits for the loader | Removed in the commit after "Keep a member's digest when it only prunes its generations" |
+| RocksDB is loaded on a thread that starts before the runtime | 56 (49 to 65) | None: the runtime's own start then waits for the loader | Removed. It is in 8d6ef5c7. |
 | All of these are off | 92 (74 to 107) | | |
 
 A checkout's launcher first looks for changed sources, and takes 79 ms in all. It no longer locks the image twice, which was not timed.
