@@ -596,5 +596,6 @@ These await a second reader. [client-profiles](client-profiles.md#fifth-decision
 | --- | --- |
 | `PipelineOrderTest.ioredisGetsTheRestOfItsPipelineRedirectedAndKeepsItsConnection` | It stated the rule that had the hole: an execution after a pause. Its replacement expects errors until `ASKING`, and the same results afterwards. |
 | `auto-pipeline-after-move.js` | The relay made this expected failure pass, because no `MOVED` changed the slot map. The library's fault remains, so the script now refreshes the map itself. |
+| `unawaited-calls-after-move.js` | The relay made this expected failure pass in one of three runs, by executing the first call before the second was sent. The script now delays that call instead of its reply. |
 | `LostLeaderTrackerTest.announcesAnOmissionBeforeItStartsAndAfterItEnds` | Stricter: the announcement must last 60 ticks instead of 5. |
 | `ProcessFaults` | Half of the planned stops first wait for the shutdown barrier, as the server does. No seed had run it, so `SeedRangeTest` failed for `STOP_DELAYED`; 12 of its 1,000 seeds now reach that event. | The test is unchanged. Stops without the barrier are half as frequent, and the server no longer makes them. |

@@ -12,11 +12,14 @@ await cluster.get('b');
 console.log('ready');
 await once(process.stdin, 'data');
 
+const [formerOwner] = cluster.slots[3300];
 const sockets = cluster.nodes().flatMap((node) => node.stream ?? []);
 sockets.forEach((socket) => socket.pause());
 const firstCall = cluster.incr('b');
 await setImmediate(); // The first pipeline is sent, and the next calls wait for its replies.
 const calls = Promise.all([firstCall, cluster.incr('b'), cluster.incr('c')]);
-await new Promise((resolve) => cluster.refreshSlotsCache(resolve));
+while (cluster.slots[3300][0] === formerOwner) {
+  await new Promise((resolve) => cluster.refreshSlotsCache(resolve));
+}
 sockets.forEach((socket) => socket.resume());
 console.log(await calls.then(String, String));

@@ -1,6 +1,6 @@
 // Usage: node unawaited-calls-after-move.js HOST:PORT
 // Prints "ready". After a line on standard input, it increments the key b twice with ioredis, which
-// refreshes its slot map before it reads the first reply. It prints both replies.
+// refreshes its slot map while the first call is in transit. It prints both replies.
 import { once } from 'node:events';
 import { Cluster } from 'ioredis';
 
@@ -9,10 +9,13 @@ await cluster.get('b');
 console.log('ready');
 await once(process.stdin, 'data');
 
-const sockets = cluster.nodes().flatMap((node) => node.stream ?? []);
-sockets.forEach((socket) => socket.pause());
+const [formerOwner] = cluster.slots[3300];
+const socket = cluster.connectionPool.getInstanceByKey(formerOwner).stream;
+socket.cork();
 const firstCall = cluster.incr('b');
-await new Promise((resolve) => cluster.refreshSlotsCache(resolve));
-const secondCall = cluster.incr('b');
-sockets.forEach((socket) => socket.resume());
-console.log(String(await Promise.all([firstCall, secondCall])));
+while (cluster.slots[3300][0] === formerOwner) {
+  await new Promise((resolve) => cluster.refreshSlotsCache(resolve));
+}
+const secondResult = await cluster.incr('b');
+socket.uncork();
+console.log(`${await firstCall},${secondResult}`);

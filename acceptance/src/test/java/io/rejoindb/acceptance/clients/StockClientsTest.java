@@ -222,7 +222,7 @@ class StockClientsTest {
 
   @Test
   @ExpectedToFail(
-      value = "the library sends the second call to the new owner before it resends the first",
+      value = "the library sends the second call to the new owner before the first arrives",
       withExceptions = AssertionError.class)
   void ioredisKeepsTheOrderOfUnawaitedCallsInASlotMove() throws Exception {
     assertThat(runNodeScriptAroundMove("unawaited-calls-after-move.js")).isEqualTo("1,2");
