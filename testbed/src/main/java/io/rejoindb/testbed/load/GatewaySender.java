@@ -23,8 +23,6 @@ import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,7 @@ public final class GatewaySender implements CommandSender, AutoCloseable {
   private final InetSocketAddress address;
   private final @Nullable String password;
   private final Duration timeout;
-  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, true);
+  private final ConnectionPermits connectionPermits = new ConnectionPermits(MAX_CONNECTION_COUNT);
   private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
 
   /** The history and the measurements keep buffers for each thread that reports a result. */
@@ -78,12 +76,8 @@ public final class GatewaySender implements CommandSender, AutoCloseable {
   }
 
   private Consumer<Callback> executeWithPermit(byte[][] command) {
-    try {
-      if (!connectionPermits.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-        return createFailure(Outcome.NOT_APPLIED, "no connection to the gateway is free");
-      }
-    } catch (InterruptedException e) {
-      return createFailure(Outcome.NOT_APPLIED, e.toString());
+    if (!connectionPermits.acquirePermit(timeout)) {
+      return createFailure(Outcome.NOT_APPLIED, "no connection to the gateway is free");
     }
     try {
       Connection connection = idleConnections.pollFirst();
@@ -91,7 +85,7 @@ public final class GatewaySender implements CommandSender, AutoCloseable {
     } catch (IOException e) {
       return createFailure(Outcome.NOT_APPLIED, e.toString());
     } finally {
-      connectionPermits.release();
+      connectionPermits.releasePermit();
     }
   }
 
