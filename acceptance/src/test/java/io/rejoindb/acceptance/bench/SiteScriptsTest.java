@@ -111,7 +111,7 @@ class SiteScriptsTest {
     Files.delete(getActionLog());
     // UDP ports with the numbers of a replica's TCP ports collide with no other test.
     int probePort = cluster.getAddresses().getAddress(LAYOUT.getAllProcesses().getFirst()).port();
-    String startOption = " --at " + Instant.now().plusSeconds(3).getEpochSecond();
+    String startOption = " --at " + Instant.now().plusSeconds(6).getEpochSecond();
     String monitorCommand = "monitor --duration 4 --probe-port " + probePort + startOption;
 
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
