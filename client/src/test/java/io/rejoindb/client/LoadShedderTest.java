@@ -142,6 +142,24 @@ class LoadShedderTest {
     assertThat(shedder.tryAdmit(TrafficClass.READ)).isFalse();
   }
 
+  /** Other clients' backlog delays every call by 1 s, and writes are answered far more slowly. */
+  @Test
+  void boundsTheDelayOfWritesAtALeaderThatWasAlreadyOverloaded() {
+    reads.roundTripMillis = 1_000;
+    writes.roundTripMillis = 1_000;
+    writes.answerRate = 1;
+
+    runLoad(
+        60_000,
+        () -> {
+          reads.submitCalls(2 * TOP_RATE);
+          writes.submitCalls(TOP_RATE / 2);
+        });
+
+    assertThat(writes.lastLatencyMillis).isLessThan(3_000);
+    assertThat(writes.answeredCount).isGreaterThan(55_000);
+  }
+
   @Test
   void admitsABurstUpToTheCapacity() {
     reads.submitCalls(CAPACITY + 1);
