@@ -129,13 +129,38 @@ As a control, each server wrote a file of 4 MB without a sync during that roll, 
 No volume was corrupt, and no command was needed. Every group had a leader 2.5 s after the last start, and had written after 5 s; 46 had a second one within 13 s.
 All 819,200 bulk values and the orders of 37 of the 38 generators were read back without a violation. The other generator did not finish (see below).
 
+## The Java client
+
+**It does not make its own starvation worse.** With 42% steal, a generator opened 9 connections a second, against 8 on the best machines. In the unscheduled roll, the two starved ones
+opened 170 to 340, and a healthy one 170 to 270. Its thread used no more CPU time either. Only its refusals were wrong: they blamed the leader, while the backlog was in the generator's own
+tunnel or run queue. The client cannot tell those apart, so the message now names all three.
+
+**It does make an overload worse after a leader change, and that is still open.** It refuses nothing in a leader's first 3 s. It then takes the lowest latency with that leader for the network's,
+although that includes everybody's backlog, and admits twice as much. Reads and writes share that limit, and writes are answered more slowly, so they wait beyond their timeout.
+That is read from the code and reproduced in `LoadShedderTest`, as an expected failure; the real clients' limits were not logged.
+
+The commit "Limit each overloaded class of calls to 2 s of its answers" passes that test. It ran on one group on five such VMs, alternately with the old client:
+32 clients on four more offered 120,000 requests/s, and the leader got SIGTERM 7 s before each measurement of 15 s.
+
+| Each pair of runs | Old | With the limit |
+| --- | --- | --- |
+| Timeouts, thousands | 117, 27, 132 | 43, 0.6, 93 |
+| Answered writes/s | 1,430, 4,720, 2,520 | 2,170, 3,910, 980 |
+| Answered reads/s, thousands | 48, 49, 52 | 57, 49, 63 |
+
+**It was reverted:** it had fewer timeouts, but answered no more writes. The backlog of the first 3 s probably exceeds the timeout by itself, and the leader still executes it.
+A deadline that travels with each call, so that the leader can drop it, was not built.
+
+The first guess was that any overload of that size would do. Without a leader change, the old client had timeouts in only one of ten runs, the first on a cold group. Neither replicas
+on one or two CPUs nor competing load from a closed loop or a gateway changed that, and the limit made no clear difference there.
+
 ## Mistakes of the instrument
 
 - 27 of the 256 VMs became unreachable or slow while the programs were copied to them, and were destroyed. That left 744 server vCPUs instead of 792.
 - Five of 43 generators were dropped after a first steady run, for 22 to 42% steal. One of them had a median write of 35 s. Those with a gateway then got 0.6 of the others' load.
 - One generator's VM was lost before its files were fetched. Its own reports had no violation, and the lowest p99 of all. The table has the other 37, which is 97% of the load.
-- A generator that sends through a gateway has a virtual thread for each request, and falls behind for good once it is starved. That happened in the first steady run,
-  and to one generator after the power loss, whose history was therefore never checked.
+- One generator behind a gateway never recovered from the power loss, so its history was not checked. Its requests waited for a connection in a fair semaphore, which scans all waiters
+  at each timeout: 50,000 timeouts took 27 s, and 2.5 s without the scan. They now time out when their turn comes.
 - The first rules had only the probes, and left 81% of the steady tail unexplained. The guess was RejoinDB's own pauses. But a quarter of those writes were slow together with all others of
   their generator, and those that were slow for their whole group had 21% steal on the leader's machine, against 4% for any write. A probe probably misses a stolen vCPU because it wakes on another.
 - The monitor dropped a process's second of thread times when one of its threads exited during the sample. The threads add up to 205 of the 209 cores that the processes used.

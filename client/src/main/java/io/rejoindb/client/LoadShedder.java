@@ -9,8 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * <p>Reads and writes may each have {@code capacity} pending calls. A class that is overloaded is
  * limited to what the leader answers within a short delay. If both are, they share one limit and so
- * lose the same fraction of their calls; otherwise writes would displace reads. That limit is too
- * high if even the first calls met other clients' backlog, so each class also has one of its own.
+ * lose the same fraction of their calls; otherwise writes would displace reads.
  *
  * <p>Methods run on the I/O thread unless they say otherwise. See journal/overload.md.
  */
@@ -25,9 +24,6 @@ final class LoadShedder {
 
   /** Every young collection of the leader copies the queued calls, so more lower its throughput. */
   private static final int TARGET_QUEUED_COUNT = 1_024;
-
-  /** No overloaded class has more calls pending than were answered in about this time. */
-  private static final long MAX_CLASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MIN_PENDING_LIMIT = 16;
   private static final double MIN_THROUGHPUT_RATIO = 0.5;
@@ -99,7 +95,6 @@ final class LoadShedder {
   private void startShedding(ClassState state, LoadWindow overload) {
     ClassState other = getOtherState(state);
     state.answersPerNano = overload.computeAnswersPerNano();
-    state.recentAnswerCount = state.answersPerNano * MAX_CLASS_DELAY_NANOS;
     if (!other.isOverloaded) {
       other.answersPerNano = 0;
     }
@@ -115,7 +110,6 @@ final class LoadShedder {
    */
   private void continueShedding(ClassState state, LoadWindow window) {
     state.answersPerNano = window.computeAnswersPerNano();
-    state.countRecentAnswers(window);
     state.detector.recordOverload(window.endNanos());
     pendingLimit = Math.max(pendingLimit, computeLimit());
     if (window.refusedCount() > 0
@@ -147,9 +141,8 @@ final class LoadShedder {
       return capacity;
     }
     ClassState other = getOtherState(state);
-    int sharedLimit = pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0);
-    int delayLimit = (int) Math.max(MIN_PENDING_LIMIT, state.recentAnswerCount);
-    return Math.min(capacity, Math.min(sharedLimit, delayLimit));
+    return Math.min(
+        capacity, pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
   }
 
   boolean isShedding() {
@@ -173,9 +166,6 @@ final class LoadShedder {
     /** While shedding, the latest throughput if this class is overloaded, and otherwise 0. */
     double answersPerNano;
 
-    /** While shedding, the answers, which decay with the time constant MAX_CLASS_DELAY_NANOS. */
-    volatile double recentAnswerCount;
-
     /** The lowest latency with this leader, which is taken to include no queueing. */
     long baseLatencyNanos = Long.MAX_VALUE;
 
@@ -190,12 +180,6 @@ final class LoadShedder {
       isOverloaded = false;
       baseLatencyNanos = Long.MAX_VALUE;
       detector.onLeaderChanged(nowNanos);
-    }
-
-    void countRecentAnswers(LoadWindow window) {
-      double decay = Math.exp((double) (window.startNanos() - window.endNanos()) / MAX_CLASS_DELAY_NANOS);
-      double previousCount = recentAnswerCount;
-      recentAnswerCount = previousCount * decay + window.answeredCount();
     }
 
     /** Returns twice the calls that are in flight at this throughput without any queueing. */
