@@ -167,3 +167,8 @@ A group without a leader delays the replies of a connection that relays to it by
 The simulator has no model of ioredis. It runs the sequencer and the engine, but not `SlotRelay`.
 
 `StockClientsTest.ioredisKeepsItsOrderWithoutAnErrorWhileItsSlotLeavesAndReturns` has the stall with the real library, before and behind the `ASK`.
+
+**A replica read passed for a resend.** The probe counted the reads and writes that it had answered with `ASK`, and redirected the resend at which both counts reached zero. With `scaleReads`, another caller's read also follows `ASKING`.
+If it came first, the write of a stalled `INCR b; GET b` counted as the last resend and got `MOVED`, while the read was relayed and returned the old value. An independent test showed that in three runs of three, and in none of three without the other read.
+A write now counts as the last resend only if no read got `ASK` after it; otherwise the next probe tries again. The scenario `replicaReadBehindAsk` fails without that rule.
+Redirecting only writes was rejected on paper, since a client that only reads would never learn the owner.

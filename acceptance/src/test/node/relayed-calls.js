@@ -8,7 +8,8 @@ import { setTimeout } from 'node:timers/promises';
 import { Cluster } from 'ioredis';
 
 const [host, port] = process.argv[2].split(':');
-const cluster = new Cluster([{ host, port: Number(port) }]);
+const scaleReads = process.argv[3] === 'replicaReadBehindAsk' ? 'slave' : 'master';
+const cluster = new Cluster([{ host, port: Number(port) }], { scaleReads });
 const getOwner = (slot) => cluster.slots[slot][0];
 const getSocket = (slot) => cluster.connectionPool.getInstanceByKey(getOwner(slot)).stream;
 
@@ -65,6 +66,27 @@ const scenarios = {
     const results = cluster.multi().incr('b').exec();
     socket.resume();
     const output = `${await count} ${await results.then(([[, value]]) => value, String)}`;
+    await waitForMove();
+    return output;
+  },
+
+  /** Both commands get ASK. A replica read follows ASKING too, and arrives before their resends. */
+  async replicaReadBehindAsk() {
+    await cluster.incr('b');
+    await setTimeout(2_500);
+    const socket = getSocket(3300).pause();
+    const resumePipeline = stallSocket(socket, 1);
+    const resumeResend = stallSocket(getSocket(15495), 0);
+    const results = cluster.pipeline().incr('b').get('b').exec();
+    await setTimeout(200);
+    resumePipeline();
+    const replicaRead = cluster.get('f');
+    await setTimeout(500);
+    socket.resume();
+    await setTimeout(500);
+    resumeResend();
+    const output = (await results).map(([error, value]) => error ?? value).join(' ');
+    await replicaRead;
     await waitForMove();
     return output;
   },

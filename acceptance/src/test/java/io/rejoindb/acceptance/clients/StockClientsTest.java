@@ -230,6 +230,28 @@ class StockClientsTest {
 
   @Test
   @ExpectedToFail(
+      value = "the library resends a redirected read to a follower, and a write to the leader",
+      withExceptions = AssertionError.class)
+  void ioredisPipelineKeepsItsOrderWithReplicaReadsInALeaderChange() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    GroupId group = LAYOUT.getGroups().getFirst();
+    MemberName firstMember = LAYOUT.getMemberName(group, 0);
+    MemberName target =
+        LAYOUT.getMemberName(group, cluster.waitForLeader(group).equals(firstMember) ? 1 : 0);
+    String seed = getAddresses(cluster).getFirst().toString();
+
+    String result =
+        runAroundChange(
+            ClientLibrary.createNodeCommand("replica-reads-after-transfer.js", seed).toList(),
+            () ->
+                Cli.assertSucceeds(
+                    "move-leader", "--config", cluster.getConfig().getFile(), target));
+
+    assertThat(result).isEqualTo("ordered");
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "the library sends the second call to the new owner before it resends the first",
       withExceptions = AssertionError.class)
   void nodeRedisKeepsTheOrderOfUnawaitedCallsInASlotMove() throws Exception {
@@ -278,6 +300,7 @@ class StockClientsTest {
         "stall: 1,2 12",
         "stallBehindAsk: 1,2 12",
         "transactionBehindAsk: 1 2",
+        "replicaReadBehindAsk: 2 2",
         "learnOwner: OK",
         "blockingPop: x,y"
       })

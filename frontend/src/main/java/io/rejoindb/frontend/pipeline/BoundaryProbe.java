@@ -23,6 +23,9 @@ final class BoundaryProbe {
   private int pendingReadCount;
   private int pendingWriteCount;
 
+  /** If so, a write is not the last resend, even if a replica read has passed for that read. */
+  private boolean isLastResendARead;
+
   private boolean failsResends;
   private int probedSlot = Request.NO_SLOT;
   private boolean isAskingExchange;
@@ -96,12 +99,13 @@ final class BoundaryProbe {
       failsResends = hasPendingResends();
       return ProtocolAbort.ERROR;
     }
-    request.setLastOfPipeline(!hasPendingResends());
+    request.setLastOfPipeline(!hasPendingResends() && !(request.isWrite() && isLastResendARead));
     return null;
   }
 
   private Reply createAsk(RecordExchange request, int slot) {
     addPendingResends(request, 1);
+    isLastResendARead = !request.isWrite();
     return Redirections.convertToAsk((Reply.SimpleError) selfRedirection.apply(slot));
   }
 
