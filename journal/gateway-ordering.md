@@ -90,6 +90,9 @@ The profile has one avoidable item of any size, and no other method above 2.3%:
 
 Meeting the target would take a second request path that forwards undecoded bytes without Netty, with its own ordering, tokens and memory limits. It was not built.
 
+A later profile, of 6c1150a0 with 150,000 `SET`s on four contended vCPUs, was as flat. The kernel had 43% of the samples. Monitors had 3.4%, `ReplyWriter.encodeReadyReplies` 1.8%, and no other method more than 1.2%.
+`strace` counted 1.03 receives, 1.03 sends and 0.05 polls for each request of 50 clients, so no system call is left to remove. Accounts without a monitor would gain at most 3% where 40% are missing, and were not built.
+
 ### Many groups
 
 The client's timer visited every group each 10 ms while any call was pending. It now skips the groups without a call since their last visit. The Java client still updates each group's load limit, and was not measured.
