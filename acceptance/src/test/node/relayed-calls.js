@@ -34,6 +34,14 @@ function stallSocket(socket, sentCount) {
   };
 }
 
+/** Delays all replies, as a network could. Returns a function that delivers the next line. */
+function stallReplies(socket) {
+  const push = socket.push.bind(socket);
+  const lines = [];
+  socket.push = (data) => lines.push(...String(data).split(/(?<=\n)/));
+  return () => push(lines.shift());
+}
+
 /** The slot returns between the two writes, and a resend of the first would arrive last. */
 async function appendInStalledPipeline() {
   const resumePipeline = stallSocket(getSocket(3300), 1);
@@ -89,6 +97,20 @@ const scenarios = {
     await replicaRead;
     await waitForMove();
     return output;
+  },
+
+  /** The leader has changed too. Its predecessor's three MOVED replies arrive one by one. */
+  async delayRedirections() {
+    const deliverReply = stallReplies(getSocket(3300));
+    const resumeResend = stallSocket(getSocket(15495), 0);
+    const results = cluster.pipeline().append('b', '1').append('b', '2').append('b', '3').exec();
+    for (const delayMillis of [1_000, 3_500, 1_000]) {
+      await setTimeout(delayMillis);
+      deliverReply();
+    }
+    await setTimeout(1_000);
+    resumeResend();
+    return (await results).map(([error, length]) => error ?? length).join(' ');
   },
 
   /** Only writes, until the library has learned of each move. */

@@ -234,18 +234,12 @@ class StockClientsTest {
       withExceptions = AssertionError.class)
   void ioredisPipelineKeepsItsOrderWithReplicaReadsInALeaderChange() throws Exception {
     LocalCluster cluster = startStableCluster();
-    GroupId group = LAYOUT.getGroups().getFirst();
-    MemberName firstMember = LAYOUT.getMemberName(group, 0);
-    MemberName target =
-        LAYOUT.getMemberName(group, cluster.waitForLeader(group).equals(firstMember) ? 1 : 0);
     String seed = getAddresses(cluster).getFirst().toString();
 
     String result =
         runAroundChange(
             ClientLibrary.createNodeCommand("replica-reads-after-transfer.js", seed).toList(),
-            () ->
-                Cli.assertSucceeds(
-                    "move-leader", "--config", cluster.getConfig().getFile(), target));
+            () -> moveFirstLeader(cluster));
 
     assertThat(result).isEqualTo("ordered");
   }
@@ -316,6 +310,23 @@ class StockClientsTest {
             List.of(() -> moveSlots(cluster, "3300", 1), () -> moveSlots(cluster, "3300", 0)));
 
     assertThat(result).isEqualTo(expectedResult);
+  }
+
+  @Test
+  void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    String seed = getAddresses(cluster).getFirst().toString();
+    var command = ClientLibrary.createNodeCommand("relayed-calls.js", seed);
+
+    String result =
+        runAroundChange(
+            Stream.concat(command, Stream.of("delayRedirections")).toList(),
+            () -> {
+              moveSlots(cluster, "3300", 1);
+              return moveFirstLeader(cluster);
+            });
+
+    assertThat(result).isEqualTo("1 2 3");
   }
 
   @ParameterizedTest
@@ -601,6 +612,14 @@ class StockClientsTest {
       process.outputWriter(UTF_8).append('\n').flush();
     }
     return process.inputReader(UTF_8).readLine();
+  }
+
+  /** Moves the leadership of group 0 to another member. */
+  private static String moveFirstLeader(LocalCluster cluster) throws Exception {
+    GroupId group = LAYOUT.getGroups().getFirst();
+    boolean isFirstLeading = cluster.waitForLeader(group).equals(LAYOUT.getMemberName(group, 0));
+    MemberName target = LAYOUT.getMemberName(group, isFirstLeading ? 1 : 0);
+    return Cli.assertSucceeds("move-leader", "--config", cluster.getConfig().getFile(), target);
   }
 
   private static String moveSlots(LocalCluster cluster, String slots, int groupNumber)
