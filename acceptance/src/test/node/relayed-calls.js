@@ -113,6 +113,26 @@ const scenarios = {
     return (await results).map(([error, length]) => error ?? length).join(' ');
   },
 
+  /** A probe ends with MOVED. The pipeline is sent before the library has read that. */
+  async stallBehindMoved() {
+    const socket = getSocket(3300);
+    let hasAsk = false;
+    socket.on('data', (data) => {
+      if (!hasAsk && String(data).includes('-ASK')) {
+        hasAsk = true;
+        socket.pause();
+      }
+    });
+    while (!hasAsk) {
+      cluster.get('b');
+      await setTimeout(500);
+    }
+    await setTimeout(500);
+    const result = appendInStalledPipeline();
+    socket.resume();
+    return result;
+  },
+
   /** Only writes, until the library has learned of each move. */
   async learnOwner() {
     let count = 0;

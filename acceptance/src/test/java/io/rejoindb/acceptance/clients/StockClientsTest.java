@@ -300,27 +300,24 @@ class StockClientsTest {
       })
   void ioredisKeepsItsOrderWithoutAnErrorWhileItsSlotLeavesAndReturns(
       String scenario, String expectedResult) throws Exception {
-    LocalCluster cluster = startStableCluster();
-    String seed = getAddresses(cluster).getFirst().toString();
-    var command = ClientLibrary.createNodeCommand("relayed-calls.js", seed);
+    assertThat(runRelayScenario(scenario)).isEqualTo(expectedResult);
+  }
 
-    String result =
-        runAroundChanges(
-            Stream.concat(command, Stream.of(scenario)).toList(),
-            List.of(() -> moveSlots(cluster, "3300", 1), () -> moveSlots(cluster, "3300", 0)));
-
-    assertThat(result).isEqualTo(expectedResult);
+  @Test
+  @ExpectedToFail(
+      value = "the rest of the pipeline has the same bytes as a new call",
+      withExceptions = AssertionError.class)
+  void ioredisKeepsItsOrderIfASlotReturnsDuringAStallBehindItsRedirection() throws Exception {
+    assertThat(runRelayScenario("stallBehindMoved")).isEqualTo("1,2 12");
   }
 
   @Test
   void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice() throws Exception {
     LocalCluster cluster = startStableCluster();
-    String seed = getAddresses(cluster).getFirst().toString();
-    var command = ClientLibrary.createNodeCommand("relayed-calls.js", seed);
 
     String result =
         runAroundChange(
-            Stream.concat(command, Stream.of("delayRedirections")).toList(),
+            createRelayCommand(cluster, "delayRedirections"),
             () -> {
               moveSlots(cluster, "3300", 1);
               return moveFirstLeader(cluster);
@@ -612,6 +609,19 @@ class StockClientsTest {
       process.outputWriter(UTF_8).append('\n').flush();
     }
     return process.inputReader(UTF_8).readLine();
+  }
+
+  private String runRelayScenario(String scenario) throws Exception {
+    LocalCluster cluster = startStableCluster();
+    return runAroundChanges(
+        createRelayCommand(cluster, scenario),
+        List.of(() -> moveSlots(cluster, "3300", 1), () -> moveSlots(cluster, "3300", 0)));
+  }
+
+  private static List<String> createRelayCommand(LocalCluster cluster, String scenario) {
+    String seed = getAddresses(cluster).getFirst().toString();
+    var command = ClientLibrary.createNodeCommand("relayed-calls.js", seed);
+    return Stream.concat(command, Stream.of(scenario)).toList();
   }
 
   /** Moves the leadership of group 0 to another member. */
