@@ -581,16 +581,17 @@ It now keeps one listener, and asserts the same. `PortRange` no longer listens t
 | `Operator` | After a refused `force-recover`, it chooses a history only if a member also reports `DIVERGED`, for which `status` gives that advice. Seed 31067024 of 9bc034e9 had that report, and converges with this rule. | Restores the weaker check above: a seed fails again if `status` names no conflict of histories. |
 | `RestoresAreExact` | It skips an ownership that it has checked by identity, instead of equality. | As strict: it checks the same or more. |
 | Eight mutation tests | They share `SeededMutationTest`. | As strict: the same mutants, seed counts and invariants. |
+| `SeedRunner` | A seed's two minutes are CPU time. Seeds 45000003 and 45000010 of 83380723 exceeded them in wall time, at idle priority on a saturated machine, and converge in a replay of 10 s. | As strict about the simulated code: an endless loop fails, at most one period later, and so does a thread that is blocked or has not run for two minutes. |
+| `ProcessFaults` | Half of the planned stops first wait for the shutdown barrier, as the server does. No seed had run it, so `SeedRangeTest` failed for `STOP_DELAYED`; 12 of its 1,000 seeds now reach that event. | The test is unchanged. Stops without the barrier are half as frequent, and the server no longer makes them. |
 
 The mutant "a replacement keeps its name" of `ControllerMutationTest` no longer causes an eviction in `RETURN_REPLACED_MACHINE`, since the leader now [protects such a replacement](rebuilding-a-group.md#join-positions).
 It runs in a new scenario, in which the machine returns erased, and must fail with the same violation. The old scenario is unchanged. The controller's simulation now activates format 6 after `init`, as the command does.
 `ServerProcessTest.oneOfTwoWitnessProcessesThatSplitTheGroupsExitsAndTheOtherJoinsAll` made its split by that eviction. Its duplicate now starts on an outdated copy instead of an empty volume; the later steps and the assertions are the same.
 A second reader found both as strict, from their diffs. The test no longer covers a split whose duplicate witness starts empty.
-| `SeedRunner` | A seed's two minutes are CPU time. Seeds 45000003 and 45000010 of 83380723 exceeded them in wall time, at idle priority on a saturated machine, and converge in a replay of 10 s. | As strict about the simulated code: an endless loop fails, at most one period later, and so does a thread that is blocked or has not run for two minutes. |
 
 ## The relay for ioredis
 
-These await a second reader. [client-profiles](client-profiles.md#fifth-decision-a-relay-and-a-redirection-only-behind-a-proof) gives the reasons.
+[client-profiles](client-profiles.md#fifth-decision-a-relay-and-a-redirection-only-behind-a-proof) gives the reasons.
 
 | Test | Change |
 | --- | --- |
@@ -598,4 +599,21 @@ These await a second reader. [client-profiles](client-profiles.md#fifth-decision
 | `auto-pipeline-after-move.js` | The relay made this expected failure pass, because no `MOVED` changed the slot map. The library's fault remains, so the script now refreshes the map itself. |
 | `unawaited-calls-after-move.js` | The relay made this expected failure pass in one of three runs, by executing the first call before the second was sent. The script now delays that call instead of its reply. |
 | `LostLeaderTrackerTest.announcesAnOmissionBeforeItStartsAndAfterItEnds` | Stricter: the announcement must last 60 ticks instead of 5. |
-| `ProcessFaults` | Half of the planned stops first wait for the shutdown barrier, as the server does. No seed had run it, so `SeedRangeTest` failed for `STOP_DELAYED`; 12 of its 1,000 seeds now reach that event. | The test is unchanged. Stops without the barrier are half as frequent, and the server no longer makes them. |
+
+## A second reading of the changes after 6c1150a0
+
+The reader wrote none of them, and compared the two sections above with the diff of all tests, the simulator and the audit. No unlisted change weakens a check.
+
+| Change | Verdict |
+| --- | --- |
+| `Convergence`, `Operator`, `RestoresAreExact`, the eight mutation tests, `LostLeaderTrackerTest`, `dense-site.sh` | As strict, or stricter |
+| `GroupRebuilder` | As strict in its checks. The simulated operator now restarts a retired name too. |
+| `SeedRunner` | As strict about the simulated code. A seed that is only starved no longer fails. |
+| `ProcessFaults` | No check has changed. Stops without the barrier, which the previous release makes, are half as frequent. |
+| `ControllerMutationTest` | As strict. The eviction by an erased machine has an expected failure. |
+| `PipelineOrderTest` | Stricter about order. It no longer requires that the calls succeed, which is right for its fixture, since that has no relay. Only `StockClientsTest` runs `SlotRelay`. |
+| The two scripts of ioredis | Both still show the library's fault, under the same assertions. |
+| Unlisted: `PassObserver`, and the cached lists of `Scheduler` and `WatermarkRegistry` | As strict: every observer of messages implements it, and each cache is renewed at its only write. |
+| Unlisted: `ZoneOutageTest`, `ZoneOutageRollTest`, `RollingRestartTest`, `GatewayProcessTest`, `Mutation` | Only helpers have moved, or a patch follows its source. Each assertion remains. |
+| Unlisted: `SiteScriptsTest` | Its monitors get 6 s instead of 3 s to start. It injects no fault there, and asserts the same. |
+| Unlisted: `verify` | It compares a member's last generation instead of all. As strict: each start and rebuild opens a new one. |

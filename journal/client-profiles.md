@@ -172,3 +172,20 @@ The simulator has no model of ioredis. It runs the sequencer and the engine, but
 If it came first, the write of a stalled `INCR b; GET b` counted as the last resend and got `MOVED`, while the read was relayed and returned the old value. An independent test showed that in three runs of three, and in none of three without the other read.
 A write now counts as the last resend only if no read got `ASK` after it; otherwise the next probe tries again. The scenario `replicaReadBehindAsk` fails without that rule.
 Redirecting only writes was rejected on paper, since a client that only reads would never learn the owner.
+
+## A pipeline that is redirected twice
+
+A probe proves that a pipeline has ended *on its connection*. But a former leader redirects a pipeline to its successor, where the library resends the commands one by one, as their replies arrive.
+An independent test delayed three such replies after a move. The first write was relayed, the second got `ASK` and then `MOVED`, and the third was relayed past it: three runs of three, and none before the relay existed.
+
+| After a probe's `MOVED`, a request for that slot | Verdict |
+| --- | --- |
+| Is relayed, as at first | The hole above, which needs no return of the slot |
+| Gets `MOVED`, and the slot's next request fails if it returns | On paper: every busy client would fail a call when a cluster shrinks again |
+| Gets a further probe, whose resends all get `MOVED` | On paper: it only moves the stall between two resends, unless their replies wait for the last one, which may never come |
+| **Gets `MOVED` until the slot returns** | Chosen. The library queues it behind the first one. |
+
+**The choice has a price.** A pipeline on that slot that is sent before the library reads the `MOVED` is redirected without a proof. If its rest and its resend are both delayed until the slot has moved back, the rest passes the start.
+The first form ordered that case. It is the [earlier hole](#a-slot-that-arrives-during-a-stall), narrowed from every moved slot to one slot and one round trip. In both forms, a resent command that arrives after the slot's return can pass too, by reading.
+
+`StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` is the test, and `ioredisKeepsItsOrderIfASlotReturnsDuringAStallBehindItsRedirection` is expected to fail.
