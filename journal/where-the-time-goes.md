@@ -174,3 +174,11 @@ on one or two CPUs nor competing load from a closed loop or a gateway changed th
 | The worst group's p99 | 4 to 5 times the bare p99 of all groups | Leaders on machines with high steal, which stay below the [threshold](roll-tail.md#health) of a handover | A p99 of 104 ms against 43, by the steal of the leader's machine |
 | A roll | 9 at the 90%, 18 at the end | The script's polling once a second, a restart of 0.9 s on saturated machines, and the slowest copies | 0.6 of the 1.4 s for each member are polling. 87% of the slowest restarts copied a volume. |
 | Start and `init` | 11 | One JVM plans all 400 groups | Every volume was open within about 2 s, and the servers were 78% idle |
+
+## After the changes, scaled down
+
+One machine can neither drop its page cache as a power loss does, nor give 40 groups the site's network and contention. Two questions about commit 8b283357 therefore need about 25 VMs:
+
+1. The log now has an end mark for a clean shutdown, and a start syncs a volume's recent changes concurrently. Does a power loss of all servers still lose nothing and damage no volume:
+   in a fast roll, right after a clean stop, and twice in quick succession?
+2. At the site's density, how does it compare with 6c1150a0, steadily and in a faulty roll? Does [read pacing](steady-costs.md#read-rounds) pay for its cost to reads?
