@@ -344,6 +344,14 @@ and the next lasts until its timeout, several can start their Prepare within a m
 **33092933, the convergence check.** A group counted as converged while two voters were still shutting down. Their exit came before the ballot that syncs a forced history at the observers,
 so the group rightly waited for a repeated `force-recover`, and the operator no longer acted. A voter that is shutting down no longer counts. `OperatorTest` has both cases.
 
+## A clock error that outlasted its leader
+
+Seed 51024980 of 8b283357 restored the latest point "up to 4.479 s", without an entry of 4.460 s. That entry released slots whose import was not yet archived, so the cut before it was right, and only its time was wrong.
+At 4.345 s, the previous leader's monotonic clock had jumped by 132 ms, which is [too little to notice](../docs/clocks.md#limits). It logged the time 4.480 and handed over. The archive's time never runs backwards by under a second, so it dated the successor's entries 4.480 too.
+
+The checker allowed such an error only for the leader that acknowledged a write. It now also allows a former leader's, until the time that this one can have reported.
+Dating the entries by the successor's lower clock was rejected on paper: the archive cannot tell which leader erred, and the same error remains without a handover.
+
 ## The cost of a seed
 
 A profile of the default mix is flat: the largest own method takes 3%, and the production cores take 38% in all. So no change gives a factor.

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** What one group has committed and acknowledged, and when by the correct clock. */
 final class GroupRecord implements Observer {
   /**
-   * @param clockErrorMillis by how much the leader's monotonic clock may have misled the group's
+   * @param clockErrorMillis by how much the leaders' monotonic clocks may have misled the group's
    * @param ownership that of the leader's store at the time
    */
   record Acknowledgement(
@@ -49,6 +49,10 @@ final class GroupRecord implements Observer {
   private final Map<Long, Long> buildMillisByWriteId = new HashMap<>();
   private final List<Acknowledgement> acknowledgements = new ArrayList<>();
   private final List<ServingStart> servingStarts = new ArrayList<>();
+  private @Nullable CoreHost lastLeader;
+
+  /** The latest time that a former leader can have reported, which the archive does not revoke. */
+  private long maxReportedMillis;
 
   GroupRecord(EventLoop loop, List<SlotRange> initialSlots) {
     this.loop = loop;
@@ -112,8 +116,16 @@ final class GroupRecord implements Observer {
 
   @Override
   public void onServingStarted(CoreHost core, ServingSession session) {
-    servingStarts.add(
-        new ServingStart(ProcessClocks.getCorrectMillis(loop), session.history().id()));
+    long timeMillis = ProcessClocks.getCorrectMillis(loop);
+    servingStarts.add(new ServingStart(timeMillis, session.history().id()));
+    if (lastLeader != null) {
+      maxReportedMillis = Math.max(maxReportedMillis, timeMillis + getClockErrorMillis(lastLeader));
+    }
+    lastLeader = core;
+  }
+
+  private static long getClockErrorMillis(CoreHost core) {
+    return Math.ceilDiv(core.getProcess().getClocks().getUndetectableError(), MILLISECOND);
   }
 
   @Override
@@ -150,10 +162,11 @@ final class GroupRecord implements Observer {
 
   @Override
   public void onWriteAcknowledged(CoreHost core, ClientRequest write, LogPosition position) {
+    long timeMillis = ProcessClocks.getCorrectMillis(loop);
     acknowledgements.add(
         new Acknowledgement(
-            ProcessClocks.getCorrectMillis(loop),
-            Math.ceilDiv(core.getProcess().getClocks().getUndetectableError(), MILLISECOND),
+            timeMillis,
+            Math.max(getClockErrorMillis(core), maxReportedMillis - timeMillis),
             write.getHistoryId(),
             position.index(),
             OwnershipRows.readOwnership(
