@@ -45,3 +45,9 @@ It also follows a new address of a former leader, if its successor knows the old
 The rerouted command has the same bytes as a legitimate one, so the announcement must end at some time. A client that delays the command by over a minute still gets the wrong keys.
 So does one that delays it through a second leader change of that group, whose new leader has not received the announcement, and one whose group restarts at new addresses without its last view.
 The tests are `LibraryRoutingTest.refusesAKeysCommandThatLettuceMayHaveReroutedBeforeGossipArrives`, `omitsALostLeaderForLettuceOnlyIfItsSuccessorAnswers` and `SlotMapConfirmerTest.fetchesAViewThatGossipHasNotDelivered`.
+
+**Fourth outcome.** The last of those cases was reproduced with the real library, in three runs of three, by restarting a whole cluster at new addresses. With only one group restarted, the command was not answered wrongly in the one run.
+A leader without an earlier view now makes the announcement, unless no member has ever restarted. That costs Lettuce its `KEYS` for a minute after a cold restart, even at the same addresses.
+Exempting a new group by its term was rejected on paper, since a split vote would refuse `KEYS` in a new cluster. Comparing the addresses of the stored membership would need a sample from before the recovery.
+The same reading found that a member inherited nothing from its own earlier term, so its own new address was not announced. It now inherits that view too.
+The tests are `StockClientsTest.lettuceSendsALegacyKeysCommandForAClusterAtNewAddressesToNoOtherGroup` and `ReroutingAnnouncementTest`, whose case of an outdated view is expected to fail.

@@ -300,11 +300,13 @@ public final class GossipAgent implements OutsideWatermarks {
             .toList();
     GroupView known = topology.findView(topology.getOwnGroup());
     List<SlotClaim> claims = topology.getOwnClaims();
-    if (known != null && !known.leader().name().equals(topology.getSelf().name())) {
-      lostLeaderTracker.inheritView(known);
-    }
     if (known != null) {
+      if (!known.term().equals(status.term()) || !known.leader().equals(topology.getSelf())) {
+        lostLeaderTracker.inheritView(known);
+      }
       lostLeaderTracker.checkAddresses(known.members(), members);
+    } else if (status.hasRestartedMember()) {
+      lostLeaderTracker.inheritUnknownView();
     }
     LostLeaders lostLeaders = lostLeaderTracker.getLostLeaders();
     if (known == null

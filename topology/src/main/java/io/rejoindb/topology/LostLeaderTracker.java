@@ -26,11 +26,16 @@ final class LostLeaderTracker {
   private final Map<MemberName, FormerLeader> formerLeaders = new LinkedHashMap<>();
   private int cooldownTicks;
 
-  /** Takes over from {@code view}, which another leader has published. */
+  /** Takes over from {@code view}, which another leader or an earlier term has published. */
   void inheritView(GroupView view) {
     view.lostLeaders().omittedNames().forEach(name -> formerLeaders.put(name, new FormerLeader()));
     formerLeaders.put(view.leader().name(), new FormerLeader());
     cooldownTicks = view.lostLeaders().isRerouting() ? COOLDOWN_TICK_COUNT : 0;
+  }
+
+  /** Takes over from a leader whose view is lost, and whose address may no longer be listed. */
+  void inheritUnknownView() {
+    cooldownTicks = COOLDOWN_TICK_COUNT;
   }
 
   /** {@code silentNames} is empty unless this process is the serving leader. */

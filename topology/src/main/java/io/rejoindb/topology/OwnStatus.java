@@ -31,6 +31,13 @@ public record OwnStatus(
     this(watermark, term, servedSeats, Set.of());
   }
 
+  /** Returns whether the group has admitted any of {@code servedSeats} more than once. */
+  boolean hasRestartedMember() {
+    return servedSeats.stream()
+        .map(Seat::generation)
+        .anyMatch(generation -> generation != null && generation.number() > 1);
+  }
+
   static OwnStatus convert(@Nullable ReplicaStatus status) {
     if (status == null) {
       return NONE;
