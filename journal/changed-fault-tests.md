@@ -617,3 +617,10 @@ The reader wrote none of them, and compared the two sections above with the diff
 | Unlisted: `ZoneOutageTest`, `ZoneOutageRollTest`, `RollingRestartTest`, `GatewayProcessTest`, `Mutation` | Only helpers have moved, or a patch follows its source. Each assertion remains. |
 | Unlisted: `SiteScriptsTest` | Its monitors get 6 s instead of 3 s to start. It injects no fault there, and asserts the same. |
 | Unlisted: `verify` | It compares a member's last generation instead of all. As strict: each start and rebuild opens a new one. |
+
+## Changes after 8b283357
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `GroupRecord`, for `RestoresAreExact` | A write's time may also be off by a former leader's undetectable clock error, for that long after its successor began to serve. | [A clock error outlasted its leader](simulation-findings.md#a-clock-error-that-outlasted-its-leader). Weaker in that interval only, which the manual now names. |
+| `StockClientsTest`, scenario `stallBehindMoved` | It was expected to fail. It now requires that the pipeline's second write gets `NOTAPPLIED`, and is not applied. | [The hole is closed by an error](client-profiles.md#a-pipeline-that-is-redirected-twice). |

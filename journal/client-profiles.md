@@ -181,11 +181,14 @@ An independent test delayed three such replies after a move. The first write was
 | After a probe's `MOVED`, a request for that slot | Verdict |
 | --- | --- |
 | Is relayed, as at first | The hole above, which needs no return of the slot |
-| Gets `MOVED`, and the slot's next request fails if it returns | On paper: every busy client would fail a call when a cluster shrinks again |
 | Gets a further probe, whose resends all get `MOVED` | On paper: it only moves the stall between two resends, unless their replies wait for the last one, which may never come |
-| **Gets `MOVED` until the slot returns** | Chosen. The library queues it behind the first one. |
+| Gets `MOVED` until the slot returns | Built in dea48514. The library queues it behind the first one. But that `MOVED` has no proof: a pipeline that was sent within its round trip, and stalled until the slot had returned, passed its start. |
+| **Gets `MOVED`, and the slot's next request fails if it returns** | Chosen. It is the rule for `WATCH`. |
 
-**The choice has a price.** A pipeline on that slot that is sent before the library reads the `MOVED` is redirected without a proof. If its rest and its resend are both delayed until the slot has moved back, the rest passes the start.
-The first form ordered that case. It is the [earlier hole](#a-slot-that-arrives-during-a-stall), narrowed from every moved slot to one slot and one round trip. In both forms, a resent command that arrives after the slot's return can pass too, by reading.
+**The price is one failed call**, for a client that used the probed slot twice within a round trip, if that slot later returns to the same connection. That was first judged too high, but the alternative is a wrong answer.
 
-`StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` is the test, and `ioredisKeepsItsOrderIfASlotReturnsDuringAStallBehindItsRedirection` is expected to fail.
+**What remains.** A command that the library resends from another replica can arrive after the slot's return, and pass the probe's own `MOVED`. That takes a leader change and two moves of the slot, with a reply and a resend both delayed across them.
+Failing a call behind that `MOVED` too was rejected on paper. Every client would then fail one when a cluster shrinks again, and the hole would only move: the failed call's `ASKING` ends the stop, so the next resent command passes.
+A `MOVED` to this replica itself would make the library reload its map and resend here, but that resend cannot be told from a later command with the same bytes.
+
+The tests are `StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` and `ioredisFailsTheRestOfAPipelineIfItsSlotReturnsBehindARedirection`. `ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwiceWhileItsSlotReturns` is expected to fail.

@@ -54,6 +54,22 @@ async function appendInStalledPipeline() {
   return `${(await results).map(([error, length]) => error ?? length)} ${await cluster.get('b')}`;
 }
 
+/** The leader has changed too. Its predecessor's three MOVED replies arrive one by one. */
+async function appendWithDelayedRedirections(waitBeforeLastReply) {
+  const deliverReply = stallReplies(getSocket(3300));
+  const resumeResend = stallSocket(getSocket(15495), 0);
+  const results = cluster.pipeline().append('b', '1').append('b', '2').append('b', '3').exec();
+  for (const delayMillis of [1_000, 3_500]) {
+    await setTimeout(delayMillis);
+    deliverReply();
+  }
+  await waitBeforeLastReply();
+  deliverReply();
+  await setTimeout(1_000);
+  resumeResend();
+  return (await results).map(([error, length]) => error ?? length).join(' ');
+}
+
 const scenarios = {
   stall: appendInStalledPipeline,
 
@@ -99,19 +115,11 @@ const scenarios = {
     return output;
   },
 
-  /** The leader has changed too. Its predecessor's three MOVED replies arrive one by one. */
-  async delayRedirections() {
-    const deliverReply = stallReplies(getSocket(3300));
-    const resumeResend = stallSocket(getSocket(15495), 0);
-    const results = cluster.pipeline().append('b', '1').append('b', '2').append('b', '3').exec();
-    for (const delayMillis of [1_000, 3_500, 1_000]) {
-      await setTimeout(delayMillis);
-      deliverReply();
-    }
-    await setTimeout(1_000);
-    resumeResend();
-    return (await results).map(([error, length]) => error ?? length).join(' ');
-  },
+  delayRedirections: () => appendWithDelayedRedirections(() => setTimeout(1_000)),
+
+  /** The slot returns between the second write's MOVED and the third write's resend. */
+  delayRedirectionsUntilReturn: () =>
+    appendWithDelayedRedirections(() => setTimeout(1_000).then(waitForMove)),
 
   /** A probe ends with MOVED. The pipeline is sent before the library has read that. */
   async stallBehindMoved() {

@@ -22,6 +22,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -178,6 +179,31 @@ class StockClientsTest {
   }
 
   @Test
+  @SuppressWarnings("deprecation") // Before Lettuce 7, this was the only form of KEYS.
+  void lettuceSendsALegacyKeysCommandForAClusterAtNewAddressesToNoOtherGroup() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    GroupId group = LAYOUT.getGroups().get(1);
+    List<MemberName> names = cluster.getLocalNames();
+    List<Address> seeds = new ArrayList<>(getAddresses(cluster));
+    names.forEach(name -> seeds.add(cluster.getAddresses().getSpareAddress(name)));
+    var client = clusters.closeLater(CounterClient.createLettuceClient(seeds));
+    var connection = client.connect();
+    KEY_OF_EACH_GROUP.forEach(connection.sync()::incr);
+    Address leaderAddress = cluster.getProcess(cluster.waitForLeader(group)).getAddress();
+    var leaderConnection = connection.getConnection(leaderAddress.host(), leaderAddress.port());
+
+    cluster.killAll();
+    await().until(() -> !leaderConnection.isOpen());
+    var keys = leaderConnection.async().keysLegacy("*");
+    names.forEach(cluster.getAddresses()::moveToSpareAddress);
+    cluster.getAddresses().publishAddresses(names);
+    cluster.start(names);
+
+    // It is rerouted to group 0, which owns the slot of its pattern.
+    assertThatThrownBy(keys::get).hasCauseInstanceOf(RedisException.class);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "the library reroutes a waiting KEYS to its default connection, which refuses it",
       withExceptions = RedisException.class)
@@ -304,11 +330,8 @@ class StockClientsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rest of the pipeline has the same bytes as a new call",
-      withExceptions = AssertionError.class)
-  void ioredisKeepsItsOrderIfASlotReturnsDuringAStallBehindItsRedirection() throws Exception {
-    assertThat(runRelayScenario("stallBehindMoved")).isEqualTo("1,2 12");
+  void ioredisFailsTheRestOfAPipelineIfItsSlotReturnsBehindARedirection() throws Exception {
+    assertThat(runRelayScenario("stallBehindMoved")).matches("1,ReplyError: NOTAPPLIED .* 1");
   }
 
   @Test
@@ -317,13 +340,24 @@ class StockClientsTest {
 
     String result =
         runAroundChange(
-            createRelayCommand(cluster, "delayRedirections"),
-            () -> {
-              moveSlots(cluster, "3300", 1);
-              return moveFirstLeader(cluster);
-            });
+            createRelayCommand(cluster, "delayRedirections"), () -> moveSlotAndLeader(cluster));
 
     assertThat(result).isEqualTo("1 2 3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a command that the library resends alone has the same bytes as a new call",
+      withExceptions = AssertionError.class)
+  void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwiceWhileItsSlotReturns() throws Exception {
+    LocalCluster cluster = startStableCluster();
+
+    String result =
+        runAroundChanges(
+            createRelayCommand(cluster, "delayRedirectionsUntilReturn"),
+            List.of(() -> moveSlotAndLeader(cluster), () -> moveSlots(cluster, "3300", 0)));
+
+    assertThat(result).startsWith("1 2 ");
   }
 
   @ParameterizedTest
@@ -622,6 +656,11 @@ class StockClientsTest {
     String seed = getAddresses(cluster).getFirst().toString();
     var command = ClientLibrary.createNodeCommand("relayed-calls.js", seed);
     return Stream.concat(command, Stream.of(scenario)).toList();
+  }
+
+  private static String moveSlotAndLeader(LocalCluster cluster) throws Exception {
+    moveSlots(cluster, "3300", 1);
+    return moveFirstLeader(cluster);
   }
 
   /** Moves the leadership of group 0 to another member. */

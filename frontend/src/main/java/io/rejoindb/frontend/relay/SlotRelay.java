@@ -86,11 +86,11 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
     }
     if (exchange.isLastOfPipeline()) {
       redirectedSlots.add(request.getKeySlot());
-    }
-    if (isRedirected(request.getKeySlot())) {
       return Route.REDIRECT_ALONE;
     }
-    return canRelay(request) ? Route.RELAY : Route.REDIRECT_SLOT;
+    return canRelay(request) && !isRedirected(request.getKeySlot())
+        ? Route.RELAY
+        : Route.REDIRECT_SLOT;
   }
 
   /** Returns whether the requests for {@code slot} get {@code MOVED} without a further probe. */

@@ -12,7 +12,7 @@ public interface GroupRelay<E> {
     REDIRECT,
     /** Like {@link #REDIRECT}, also for a read, which a relayed write would otherwise pass. */
     REDIRECT_SLOT,
-    /** The redirection stops no later request if the slot returns. */
+    /** No later request of its pipeline has its slot, so the redirection stops none. */
     REDIRECT_ALONE
   }
 
