@@ -182,3 +182,9 @@ One machine can neither drop its page cache as a power loss does, nor give 40 gr
 1. The log now has an end mark for a clean shutdown, and a start syncs a volume's recent changes concurrently. Does a power loss of all servers still lose nothing and damage no volume:
    in a fast roll, right after a clean stop, and twice in quick succession?
 2. At the site's density, how does it compare with 6c1150a0, steadily and in a faulty roll? Does [read pacing](steady-costs.md#read-rounds) pay for its cost to reads?
+
+### Power losses
+
+40 groups and a witness on 19 AMD EPYC VMs with 4 vCPUs, **scaled down**, at the site's load per group. The first six power losses of all servers (two in a roll, one after a clean stop, one after
+a start of all on unsynced copies, and two within 1 s) lost none of 979,134 acknowledged writes, and no volume was corrupt. Every control file was empty afterwards.
+Two volumes were refused, because the power failed while the script rolled them back. Every group wrote within 1.9 s of the last start.
