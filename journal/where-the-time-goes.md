@@ -183,8 +183,31 @@ One machine can neither drop its page cache as a power loss does, nor give 40 gr
    in a fast roll, right after a clean stop, and twice in quick succession?
 2. At the site's density, how does it compare with 6c1150a0, steadily and in a faulty roll? Does [read pacing](steady-costs.md#read-rounds) pay for its cost to reads?
 
+The cluster was **scaled down** to 40 groups of five on 18 AMD EPYC VMs with 4 vCPUs, with 10 to 12 replicas each, and the witness on one more. Traffic crossed the same tunnels.
+Five VMs sent the site's load per group, 16% of it through a gateway; two others were dropped beforehand, for 9 and 22% steal. A group had 16 MiB of bulk values and 2,250 partitions of orders.
+
 ### Power losses
 
-40 groups and a witness on 19 AMD EPYC VMs with 4 vCPUs, **scaled down**, at the site's load per group. The first six power losses of all servers (two in a roll, one after a clean stop, one after
-a start of all on unsynced copies, and two within 1 s) lost none of 979,134 acknowledged writes, and no volume was corrupt. Every control file was empty afterwards.
-Two volumes were refused, because the power failed while the script rolled them back. Every group wrote within 1.9 s of the last start.
+**17 power losses of all servers lost no write, and no volume was corrupt.** The load ran throughout, in two parts. They had 2.05 million acknowledged writes among 14.4 million checked operations,
+and no violation. Each part ended by reading back all its orders and all 20,480 bulk values. 16,607 requests timed out.
+
+| The power failed | Times | Processes at that moment, in all | The last group wrote, s after the last start |
+| --- | --- | --- | --- |
+| In an unscheduled roll, with a tenth each of kills, damaged volumes and zombies | 5 | 26 shutting down, 60 starting or being cloned, 72 on an unsynced copy | 1.9, except one group (below) |
+| While all were stopping | 1 | 78 shutting down, 88 exited | 1.5 |
+| Right after all had exited | 2 | | 1.6; the other was followed by a second loss |
+| While all were starting behind their end marks | 1 | 169 starting | 4.0 |
+| After all had started on unsynced copies of their volumes: 15 s later, and as soon as the last one was open | 2 | 402 on a copy | 2.7 |
+| Under steady load | 2 | | Followed by a second loss |
+| Again, 1 to 2.5 s after another | 4 | 182 starting | 4.0 |
+
+With that one exception, every group had a leader within 1.2 s of the last start. Why some clients needed 3 s more was not examined.
+
+As a control, the servers wrote files without a sync before each loss. **617 of 623 were empty afterwards,** including all that were written right after the copies. The other six preceded the copies, on two servers.
+These VMs keep `O_DIRECT` writes, so the runs test the identity, the store and the copies, but could not lose a log batch or an end mark. Only the simulated disk does that.
+
+- **Five volumes were refused, rightly.** The power failed while the script was making a rollback or a clone, or before the new process listened, so both identity files were unreadable.
+  Four of those groups recovered without the member. The fifth member had been a voter, and its group [waited](../docs/guarantees.md#why-recovery-waits) for 26 s, until the script had emptied the volume and started it again.
+- **A stop of all processes starts needless copies.** A member that is a few entries behind a stopping leader [copies its log](../docs/protocol.md#rule-4-recovery-without-a-proven-quorum), with the whole store, although it may be stopping too.
+  That happened 75 times in six stops, and 59 copies were installed before the exit. Such a log starts at the store's position. In the two cases that were examined, its holder led next, and a member
+  that was 10 or 25 entries behind needed a snapshot. Three members logged `LOG_SET_ASIDE` for two entries each. Nothing was lost. A large store could not be copied within the 2 s of a shutdown; that was not run.
