@@ -40,7 +40,7 @@ One build had a switch for each change. The starts are of an idle follower with 
 | --- | --- | --- | --- |
 | None is off | 56 (49 to 62) | | |
 | The descriptor table grows before the first thread starts | 99 (76 to 114) | A C program stalled for 17 to 41 ms at descriptors 256, 512 and 1,024. With the table grown, in 0.04 ms, it never did. | Kept |
-| A clean shutdown's end mark bounds the log's scan | 55 (48 to 66) | A roll reads 5 MiB per restart instead of 12 | Kept |
+| A clean shutdown's end mark bounds the log's scan | 55 (48 to 66) | A roll reads 5 MiB per restart instead of 12 | Removed: it [hid damage](#the-end-mark-was-removed). It is in 7509498d. |
 | Recent files are synced on six threads | 56 (50 to 70) | Together with the row above, opening in a roll takes half as long. Alone, with eight threads, on a contended host: 261 ms against 434, once. | Kept |
 | The standby follows the order of the starts | | Eight simulated rolls with uneven pauses move the leader 10 times, which is the least possible. Four had moved it up to 11 times. | Kept |
 | RocksDB is loaded on a thread that starts before the runtime | 56 (49 to 65) | None: the runtime's own start then waits for the loader | Removed. It is in 8d6ef5c7. |
@@ -86,6 +86,23 @@ The other remains of warming up are kept: `timing.warm_up_time` also paces balan
 | In the rest of a leader's first second | 27, 17 | 31, 15 | 22, 20 |
 | While a follower stops, opens its volume or joins | 10, 14 | 10, 24 | At most 23 |
 | At any other time | 61, 68 | 36, 46 | 20, 20 |
+
+## The end mark was removed
+
+The figures above include it. An independent test showed that the generation does not suffice. A slow copy of a volume can take the identity, the mark and the block behind it while the member is stopped,
+and the rest of the segment after its restart. That copy was opened like a rollback, and its member voted again. But the later batches stayed behind the log's end, with the segment's salt, and the next crash found them.
+
+Three members got such a copy, one at a time and with five voters in between. After SIGKILL of the idle group, all three volumes were corrupt, and it had no leader: in three runs of three, and in none of three with whole rollbacks.
+Further writes overwrite those batches, so 14 such damages under load had shown nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Skip only the spare | On paper: a skipped file keeps its name until it is recycled, so a later start can find its batches too |
+| Put the mark into the segment | On paper: the copy has that block from the stopped member too |
+| Start a new segment after each skipped search | On paper: every restart would waste most of a segment, and shorten the retained log |
+| **Always search** | Chosen. The mark had gained no latency. |
+
+`DamagedVolumeTest.aCopyThatSpansARestartAndLacksTheNextBatchIsCorruption` fails with the mark.
 
 ## What stands in the way
 

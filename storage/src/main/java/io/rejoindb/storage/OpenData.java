@@ -1,6 +1,5 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.LogSummary;
@@ -39,9 +38,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
       boolean opensStore)
       throws IOException {
     CompletableFuture<Log> openedLog =
-        CompletableFuture.supplyAsync(
-            () -> openLog(directory, options, saltSeed, identity.state().findLastGeneration()),
-            executor);
+        CompletableFuture.supplyAsync(() -> openLog(directory, options, saltSeed), executor);
     StateStore store = null;
     try {
       // A direct executor has failed by now, and nothing more may then be written.
@@ -107,13 +104,9 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
     return stores.verifyExcept(directory.disk(), directory.findStorePath(), _ -> true);
   }
 
-  private static Log openLog(
-      DataDirectory directory,
-      LogOptions options,
-      long saltSeed,
-      @Nullable GenerationId lastGeneration) {
+  private static Log openLog(DataDirectory directory, LogOptions options, long saltSeed) {
     try {
-      return Log.open(directory.disk(), directory.getLogPath(), options, saltSeed, lastGeneration);
+      return Log.open(directory.disk(), directory.getLogPath(), options, saltSeed);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -295,10 +295,6 @@ public final class Volume implements ImageProvider, Closeable {
   /** Closes the log and the store. It does not release the disk's lock. */
   @Override
   public void close() throws IOException {
-    GenerationId generation = getState().findLastGeneration();
-    if (generation != null) {
-      shared.getLog().setShutdownGeneration(generation);
-    }
     shared.close();
   }
 

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -164,6 +166,32 @@ class DamagedVolumeTest {
     subject.reopen();
 
     assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
+  }
+
+  /** Otherwise the later batches would stay behind the log's end, and corrupt it at a crash. */
+  @Test
+  void aCopyThatSpansARestartAndLacksTheNextBatchIsCorruption() throws IOException {
+    subject.volume.appendEntries(ENTRIES.subList(0, 1));
+    subject.volume.close();
+    Path segment = listSegments().getLast();
+    Map<Path, byte[]> stoppedFiles = new HashMap<>();
+    for (String name : List.of("identity-a", "identity-b", "data-1/log/newest-segment")) {
+      stoppedFiles.put(directory.resolve(name), Files.readAllBytes(directory.resolve(name)));
+    }
+    subject.reopen();
+    subject.volume.appendEntries(ENTRIES.subList(1, 2));
+    subject.volume.appendEntries(ENTRIES.subList(2, 3));
+    subject.volume.close();
+    for (Map.Entry<Path, byte[]> file : stoppedFiles.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    byte[] batches = Files.readAllBytes(segment);
+    Arrays.fill(batches, 2 * Fixtures.BLOCK, 3 * Fixtures.BLOCK, (byte) 0);
+    Files.write(segment, batches);
+
+    subject.reopen();
+
+    assertThat(subject.volume.getCorruptionFoundAtOpen()).contains("another follows");
   }
 
   @Test

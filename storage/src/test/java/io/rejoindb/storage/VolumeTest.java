@@ -33,7 +33,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,29 +66,6 @@ class VolumeTest {
     DurableState after = subject.volume.getState();
     assertThat(after.generations()).hasSize(2).doesNotHaveDuplicates();
     assertThat(after).isEqualTo(before.withNewGeneration(after.generations().getLast()));
-  }
-
-  @Test
-  void anOpenAfterACleanShutdownSkipsTheUnusedPartsOfTheLog(@TempDir Path otherDirectory)
-      throws IOException {
-    StorageOptions options = StorageOptions.DEFAULT;
-    try (LocalDisk disk = LocalDisk.lock(otherDirectory)) {
-      try (Volume volume = Volume.open(disk, OWNER, subject.stores, options, new Random(1))) {
-        volume.appendEntries(createEntries(1, 1, 3, 10));
-        volume.runMaintenance();
-      }
-      long startBytes = readThreadInputBytes();
-
-      try (Volume volume = Volume.open(disk, OWNER, subject.stores, options, new Random(2))) {
-        assertThat(readThreadInputBytes() - startBytes).isLessThan(options.log().minSegmentBytes());
-        assertThat(volume.getLogSummary().lastPosition()).isEqualTo(createPosition(1, 3));
-      }
-    }
-  }
-
-  private static long readThreadInputBytes() throws IOException {
-    String line = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
-    return Long.parseLong(line.substring("rchar: ".length()));
   }
 
   @Test

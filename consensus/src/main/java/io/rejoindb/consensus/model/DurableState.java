@@ -40,10 +40,6 @@ public record DurableState(
     generations = List.copyOf(generations);
   }
 
-  public @Nullable GenerationId findLastGeneration() {
-    return generations.isEmpty() ? null : generations.getLast();
-  }
-
   /** Returns whether the latest generation has voted for itself in {@code votedTerm}. */
   public boolean hasOwnVoteIn(Term votedTerm) {
     return term.equals(votedTerm)

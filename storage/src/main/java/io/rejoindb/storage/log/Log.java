@@ -1,6 +1,5 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
@@ -9,7 +8,6 @@ import io.rejoindb.platform.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A writable log. One thread appends; another may compact and prepare segments; any may read.
@@ -80,21 +78,7 @@ public final class Log extends LogReader implements Closeable {
    */
   public static Log open(Disk disk, String directory, LogOptions options, long saltSeed)
       throws IOException {
-    return open(disk, directory, options, saltSeed, null);
-  }
-
-  /**
-   * Opens the log, and reads less if {@link #setShutdownGeneration} has named {@code
-   * lastGeneration}. The caller saves another generation before it appends.
-   */
-  public static Log open(
-      Disk disk,
-      String directory,
-      LogOptions options,
-      long saltSeed,
-      @Nullable GenerationId lastGeneration)
-      throws IOException {
-    LogTail tail = LogTail.scan(disk, directory, options, lastGeneration);
+    LogTail tail = LogTail.scan(disk, directory, options);
     List<SegmentId> live = tail.layout().segments().stream().map(Segment::id).toList();
     SegmentPool pool =
         new SegmentPool(disk, directory, options, saltSeed, tail.files().getLast().number() + 1);
@@ -259,11 +243,6 @@ public final class Log extends LogReader implements Closeable {
   /** Keeps {@link #close} from writing, so that data which is set aside stays as it was found. */
   public void omitFinalMark() {
     newestFile.omitFinalMark();
-  }
-
-  /** Makes {@link #close} record a clean shutdown of {@code generation}. No append may follow. */
-  public void setShutdownGeneration(GenerationId generation) {
-    newestFile.setShutdownMark(writer.getEnd(), generation);
   }
 
   @Override

@@ -41,7 +41,7 @@ public sealed class LogReader permits Log {
   /** Opens the log in {@code directory} without modifying it. A torn tail is ignored. */
   public static LogReader openReadOnly(Disk disk, String directory, LogOptions options)
       throws IOException {
-    LogTail tail = LogTail.scan(disk, directory, options, null);
+    LogTail tail = LogTail.scan(disk, directory, options);
     LogReader log = new LogReader(disk, directory, options, tail.layout());
     log.lastBatchCopy = tail.usedCopy();
     return log;

@@ -1,6 +1,5 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.LocalDisk;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a scan of a log's directory finds. It reads only the newest segment that holds a batch, and
- * any spares after it. After a clean shutdown it skips their unused parts.
+ * any spares after it.
  *
  * @param endOffset the end of the last intact batch in the layout's last segment
  * @param files every segment file in the directory, in ascending order
@@ -35,14 +34,8 @@ record LogTail(
   /** On a busy disk, each read waits behind other writes for about as long, whatever its size. */
   private static final int BUFFERS_PER_READ = 16;
 
-  /**
-   * Scans and syncs the log in {@code directory}, without modifying it.
-   *
-   * @param lastGeneration see {@link Log#open(Disk, String, LogOptions, long, GenerationId)}
-   */
-  static LogTail scan(
-      Disk disk, String directory, LogOptions options, @Nullable GenerationId lastGeneration)
-      throws IOException {
+  /** Scans and syncs the log in {@code directory}, without modifying it. */
+  static LogTail scan(Disk disk, String directory, LogOptions options) throws IOException {
     if (!disk.isDirectory(directory)) {
       throw new CorruptDataException(directory + " is missing");
     }
@@ -50,7 +43,6 @@ record LogTail(
     // This precedes the listing, because another process may be appending to the log.
     NewestSegmentFile.Contents recorded = NewestSegmentFile.readContents(disk, directory, options);
     EndMark mark = recorded.mark();
-    boolean isMarkFinal = mark.equals(recorded.shutdownMarks().get(lastGeneration));
     List<SegmentId> files = listSegmentFiles(disk, directory);
     try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer =
@@ -70,9 +62,6 @@ record LogTail(
           EndMark copyStart = new EndMark(id.number(), copy == null ? 0 : copy.offset());
           // A batch before the mark was not torn, so its damage is reported.
           reader.setCopy(mark.isAfter(copyStart) ? null : copy);
-          if (isMarkFinal) {
-            reader.setKnownEnd(id.number() == mark.segmentNumber() ? mark.endOffset() : 0);
-          }
           LogTail tail = readTail(reader, id, files, recorded.nextMarkSlot());
           if (tail != null) {
             EndMark end = new EndMark(id.number(), tail.endOffset());

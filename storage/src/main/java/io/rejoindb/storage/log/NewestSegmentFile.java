@@ -1,6 +1,5 @@
 package io.rejoindb.storage.log;
 
-import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.platform.disk.Checksums;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.DiskFile;
@@ -12,11 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,17 +23,11 @@ import org.jspecify.annotations.Nullable;
  * tear the batch, and the copy then replaces it. Any other batch is recorded by an end mark, which
  * follows its sync. Both are lower bounds: a missing, damaged or outdated file proves nothing. Each
  * has two slots that are overwritten alternately, so a torn write leaves the previous one.
- *
- * <p>The mark of a clean shutdown also names the volume's last generation. Every process saves a
- * new generation before it appends, so that mark is an upper bound while its generation is the
- * last.
  */
 final class NewestSegmentFile implements Closeable {
   private static final String FILE_NAME = "newest-segment";
   private static final int SLOT_COUNT = 2;
   private static final int CHECKSUM_OFFSET = 2 * Long.BYTES;
-  private static final int GENERATION_OFFSET = CHECKSUM_OFFSET + Integer.BYTES;
-  private static final int GENERATION_CHECKSUM_OFFSET = GENERATION_OFFSET + 2 * Long.BYTES;
 
   /** The segment {@code segmentNumber} was durable up to {@code endOffset}. */
   record EndMark(long segmentNumber, long endOffset) {
@@ -48,16 +38,8 @@ final class NewestSegmentFile implements Closeable {
     }
   }
 
-  /**
-   * What the file holds. Without an intact mark, {@code mark} precedes every segment.
-   *
-   * @param shutdownMarks where the log ended at the clean shutdown of each of these generations
-   */
-  record Contents(
-      EndMark mark,
-      Map<GenerationId, EndMark> shutdownMarks,
-      int nextMarkSlot,
-      List<ByteBuffer> copySlots) {
+  /** What the file holds. Without an intact mark, {@code mark} precedes every segment. */
+  record Contents(EndMark mark, int nextMarkSlot, List<ByteBuffer> copySlots) {
     /** Returns the last batch of {@code segment} whose copy has an intact header. */
     @Nullable BatchCopy findLastCopy(SegmentId segment) {
       return copySlots.stream()
@@ -76,11 +58,8 @@ final class NewestSegmentFile implements Closeable {
   private int nextMarkSlot;
   private int nextCopySlot;
 
-  /** The end of the last durable batch, if {@link #close} is to write a mark for it. */
+  /** The end of the last durable batch, if only a copy records it. */
   private volatile @Nullable EndMark unwrittenMark;
-
-  private volatile boolean omitsFinalMark;
-  private volatile @Nullable GenerationId shutdownGeneration;
 
   NewestSegmentFile(Disk disk, String directory, LogOptions options, int nextMarkSlot) {
     this.disk = disk;
@@ -91,29 +70,22 @@ final class NewestSegmentFile implements Closeable {
 
   static Contents readContents(Disk disk, String directory, LogOptions options) throws IOException {
     EndMark latest = new EndMark(0, 0);
-    Map<GenerationId, EndMark> shutdownMarks = new HashMap<>();
     int nextMarkSlot = 0;
     List<ByteBuffer> copySlots = new ArrayList<>();
     try (DiskFile file = disk.open(Disk.join(directory, FILE_NAME), Disk.OpenMode.DIRECT_READ)) {
       for (int slot = 0; slot < SLOT_COUNT; slot++) {
         ByteBuffer block = readSlot(file, (long) slot * options.blockSize(), options.blockSize());
         EndMark mark = new EndMark(block.getLong(0), block.getLong(Long.BYTES));
-        if (hasChecksumAt(block, CHECKSUM_OFFSET) && mark.isAfter(latest)) {
+        if (block.getInt(CHECKSUM_OFFSET) == computeChecksum(block) && mark.isAfter(latest)) {
           latest = mark;
           nextMarkSlot = (slot + 1) % SLOT_COUNT;
-        }
-        if (hasChecksumAt(block, GENERATION_CHECKSUM_OFFSET)) {
-          UUID generation =
-              new UUID(
-                  block.getLong(GENERATION_OFFSET), block.getLong(GENERATION_OFFSET + Long.BYTES));
-          shutdownMarks.put(new GenerationId(generation), mark);
         }
         copySlots.add(readSlot(file, getCopyOffset(options, slot), options.getMaxCopyBytes()));
       }
     } catch (NoSuchFileException _) {
       // Release 0.1.0 does not write the file.
     }
-    return new Contents(latest, shutdownMarks, nextMarkSlot, copySlots);
+    return new Contents(latest, nextMarkSlot, copySlots);
   }
 
   /** Makes what was read durable: the process that wrote it may have died before its sync. */
@@ -154,25 +126,16 @@ final class NewestSegmentFile implements Closeable {
   }
 
   void omitFinalMark() {
-    omitsFinalMark = true;
+    unwrittenMark = null;
   }
 
-  /** Makes {@link #close} record that the log ended at {@code mark} when {@code generation} did. */
-  void setShutdownMark(EndMark mark, GenerationId generation) {
-    unwrittenMark = mark;
-    shutdownGeneration = generation;
-  }
-
-  /**
-   * Leaves a mark for the next start, and for release 0.2.0, which ignores copies. The copies make
-   * its sync needless.
-   */
+  /** Leaves a mark for release 0.2.0, which ignores copies. The copies make its sync needless. */
   @Override
   public void close() throws IOException {
     EndMark mark = unwrittenMark;
     unwrittenMark = null;
     try (DiskFile file = writableFile) {
-      if (file != null && mark != null && !omitsFinalMark) {
+      if (file != null && mark != null) {
         writeMark(file, mark);
       }
     } catch (DiskFullException _) {
@@ -214,13 +177,7 @@ final class NewestSegmentFile implements Closeable {
   private void writeMark(DiskFile file, EndMark mark) throws IOException {
     ByteBuffer block = ByteBuffer.allocate(options.blockSize());
     block.putLong(0, mark.segmentNumber()).putLong(Long.BYTES, mark.endOffset());
-    block.putInt(CHECKSUM_OFFSET, computeChecksum(block, CHECKSUM_OFFSET));
-    GenerationId generation = shutdownGeneration;
-    if (generation != null) {
-      block.putLong(GENERATION_OFFSET, generation.value().getMostSignificantBits());
-      block.putLong(GENERATION_OFFSET + Long.BYTES, generation.value().getLeastSignificantBits());
-      block.putInt(GENERATION_CHECKSUM_OFFSET, computeChecksum(block, GENERATION_CHECKSUM_OFFSET));
-    }
+    block.putInt(CHECKSUM_OFFSET, computeChecksum(block));
     file.write(block, (long) nextMarkSlot * options.blockSize());
   }
 
@@ -241,11 +198,7 @@ final class NewestSegmentFile implements Closeable {
     return (long) SLOT_COUNT * options.blockSize() + (long) slot * options.getMaxCopyBytes();
   }
 
-  private static boolean hasChecksumAt(ByteBuffer block, int offset) {
-    return block.getInt(offset) == computeChecksum(block, offset);
-  }
-
-  private static int computeChecksum(ByteBuffer block, int byteCount) {
-    return Checksums.compute(block.slice(0, byteCount));
+  private static int computeChecksum(ByteBuffer block) {
+    return Checksums.compute(block.slice(0, CHECKSUM_OFFSET));
   }
 }

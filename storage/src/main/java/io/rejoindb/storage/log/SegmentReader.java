@@ -27,7 +27,6 @@ final class SegmentReader implements Closeable {
   private long offset;
   private @Nullable BatchCopy copy;
   private @Nullable BatchCopy usedCopy;
-  private long knownEndOffset = -1;
 
   SegmentReader(Disk disk, String directory, SegmentId id, LogOptions options, long offset)
       throws IOException {
@@ -51,14 +50,6 @@ final class SegmentReader implements Closeable {
   /** Lets {@code replacement} stand in for its batch, if that is in this segment and damaged. */
   void setCopy(@Nullable BatchCopy replacement) {
     copy = replacement != null && replacement.segment().equals(id) ? replacement : null;
-  }
-
-  /**
-   * Declares that no batch follows {@code endOffset}, so that only one block after it is read. It
-   * has no effect once a batch is found there.
-   */
-  void setKnownEnd(long endOffset) {
-    knownEndOffset = endOffset;
   }
 
   /** Returns the copy that has stood in for a damaged batch, cut to that batch's length. */
@@ -137,9 +128,6 @@ final class SegmentReader implements Closeable {
    * previous one is synced, so any later header proves that synced data was damaged.
    */
   void checkNoLaterBatch() throws IOException {
-    if (offset == knownEndOffset) {
-      return;
-    }
     for (long later = offset + options.blockSize();
         later < sizeBytes;
         later += options.blockSize()) {
@@ -171,12 +159,7 @@ final class SegmentReader implements Closeable {
 
   private ByteBuffer load(long start, int byteCount) throws IOException {
     if (start < windowOffset || start + byteCount > windowOffset + window.limit()) {
-      long usefulBytes =
-          start <= knownEndOffset ? knownEndOffset + options.blockSize() - start : Long.MAX_VALUE;
-      int windowBytes =
-          (int)
-              Math.min(
-                  Math.max(byteCount, Math.min(readAheadBytes, usefulBytes)), sizeBytes - start);
+      int windowBytes = (int) Math.min(Math.max(byteCount, readAheadBytes), sizeBytes - start);
       if (window.capacity() < windowBytes) {
         window = ByteBuffer.allocate(windowBytes);
       }
