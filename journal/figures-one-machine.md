@@ -1,6 +1,6 @@
 # Figures of earlier builds, on one machine
 
-[performance.md](../docs/performance.md) has the current figures. Except for [those of 609c6daf](#the-first-native-figures) and [of 7f6d5a61](#the-last-figures-before-the-native-executable), these are of builds up to 4e782122.
+[performance.md](../docs/performance.md) has the current figures. From [Restarts](#restarts) on, these are of builds up to 4e782122.
 [scale.md](figures-many-machines.md) has the figures of many groups on many machines, and [benchmarking.md](../docs/benchmarking.md) explains the tools.
 Unless stated, one group of five and a witness share an idle 32-vCPU AMD EPYC VM and one virtual disk with the load generator. Systems and
 builds run alternately, and a cell lists every run.
@@ -8,6 +8,102 @@ builds run alternately, and a cell lists every run.
 **Slower than in 0.1.0:** [reads at top throughput](#short-runs), [commands on thousands of elements](#command-families), and
 [restarts on a saturated machine](#many-groups-on-one-machine). A replica also takes [more memory](#average-group).
 Unless they name 0.2.0, the figures predate the [second sync of each log batch](bugs/lost-log-segment-is-undetected.md), which made a single write 30 to 50% slower.
+
+## The second native figures
+
+Here, *this build* is commit 134638ea, with native servers and a checkout's launcher. It ran alternately with 0.2.0 (4e782122) on one 32-vCPU AMD EPYC VM. No run had a violation, and requests failed only where a table says so.
+
+### Restarts, at 134638ea
+
+24 groups, each with 150 writes/s and 625 reads/s. In every group, a member stops 1 s after the previous one has returned, so a faster build gets more restarts.
+
+```sh
+./rejoindb bench --groups 24 --scenario rolling-restart --duration 60s \
+  --warm-up 10s   # 40s for 0.2.0, whose JVMs must compile
+```
+
+| | This build | 0.2.0 |
+| --- | --- | --- |
+| Worst group's write p99, ms | **33, 28, 22** | 2,687; 2,834; 2,867 |
+| Failed requests | **0, 0, 0** | 1,256; 706; 507 |
+| Steal time, s | 139, 50, 9 | 73, 49, 15 |
+| Write p50, ms | 12, 9.5, 7.3 | 197, 195, 195 |
+| Longest write stall, ms | 62, 56, 58 | 2,242; 2,060; 2,015 |
+| Restarts | 850, 886, 912 | 321, 339, 327 |
+| Cores per group, including the starts | 0.74, 0.75, 0.74 | 1.05, 1.06, 1.06 |
+| A replica's anonymous memory, MiB | 21, 21, 21 | 82, 82, 82 |
+| Generator's scheduling lag p99, ms | 2.7, 1.9, 1.0 | 27, 13, 15 |
+
+### A fixed schedule, and no restarts, at 134638ea
+
+These runs are of this build only. With `--restart-interval`, each group restarts one member per interval. None of those restarts was late.
+The 48 groups are on tmpfs, so their figures include no disk sync. They were not run on the disk.
+
+```sh
+./rejoindb bench --groups 24 --warm-up 5s --duration 15s
+./rejoindb bench --groups 24 --scenario rolling-restart --restart-interval 4s --warm-up 5s --duration 20s
+./rejoindb bench --groups 48 --scenario rolling-restart --restart-interval 3s --warm-up 5s --duration 15s --directory /dev/shm
+```
+
+| | 24 groups, no restarts | 24 groups, 120 restarts | 48 groups, 240 restarts |
+| --- | --- | --- | --- |
+| Worst group's write p99, ms | 12, 18, 12 | 13, 17, 13 | 17, 13, 12 |
+| Steal time, s | 4, 11, 4 | 4, 13, 3 | 23, 9, 2 |
+| Write p50, ms | 4.2, 4.8, 4.0 | 4.8, 5.6, 4.8 | 3.7, 3.2, 3.1 |
+| Longest write stall, ms | 22, 24, 20 | 23, 30, 25 | 65, 28, 32 |
+| Cores per group | 0.66, 0.69, 0.67 | 0.69, 0.71, 0.70 | 0.48, 0.49, 0.50 |
+| A replica's anonymous memory, MiB | 24, 24, 24 | 23, 23, 23 | 23, 23, 23 |
+| Generator's scheduling lag p99, ms | 0.9, 0.9, 0.6 | 0.7, 1.1, 0.8 | 2.6, 1.8, 1.6 |
+
+With 24 groups, the worst write p99 on that schedule is 1.09, 0.91 and 1.08 times that without restarts. With continuous restarts, it is 2.8, 1.5 and 1.8 times.
+
+### Throughput, at 134638ea
+
+One group with 1,000 orders and shipments, which fit in its caches, and 512 requests outstanding. The runs are short, and had at most 1 s of steal time.
+The three median rates are within 2% of each other, which is less than the variation between runs.
+
+```sh
+./rejoindb bench --concurrency 512 --read-share 0.8 --warm-up 8s --duration 4s --max-read-back-keys 5000
+```
+
+| | This build | With `REJOINDB_RUNTIME=jvm` | 0.2.0 |
+| --- | --- | --- | --- |
+| Thousand writes/s | 41, 45, 37 | 37, 44, 41 | 42, 46, 42 |
+| Thousand reads/s, at the same time | 166, 177, 148 | 146, 178, 166 | 167, 182, 169 |
+| Write p99, ms | 14, 12, 22 | 18, 14, 14 | 15, 11, 16 |
+| CPU per operation on all replicas, µs | 55, 53, 57 | 62, 54, 56 | 58, 54, 58 |
+
+### One client, at 134638ea
+
+One write at a time, with under 1 s of steal time in a run.
+
+```sh
+./rejoindb bench --concurrency 1 --read-share 0 --warm-up 4s --duration 3s
+```
+
+| | This build |
+| --- | --- |
+| Write p50, ms | 1.1, 1.3, 1.1 |
+| Write p99, ms | 2.1, 2.4, 2.6 |
+
+### Cost of a group and of a start, at 134638ea
+
+Five replicas and a witness, with 150 `SET`s and 625 `GET`s of 1 KiB a second, and at most 1 s of steal time in a run. A start's CPU time covers its first 4 s, and includes the requests that it serves.
+A member is *proven* once its group has admitted it.
+
+```sh
+benchmarks/group-cost.py warm-up steady loaded-start idle-start --steady-seconds 8 --start-seconds 4 \
+  --warm-up-seconds 3   # for 0.2.0: 20, and without loaded-start
+```
+
+| | This build | 0.2.0 |
+| --- | --- | --- |
+| Cores of the steady group | 0.56, 0.57, 0.56 | 0.70, 0.67, 0.65 |
+| Threads of a replica in that group, over all runs | 29 to 30 | 56 to 70 |
+| A follower's start in the idle group: CPU s | 0.08, 0.07, 0.09 | 1.4, 1.3, 1.4 |
+| From exec to proven, ms | 108, 114, 118 | 487, 445, 455 |
+| A follower's start under that load: CPU s | 0.34, 0.37, 0.33 | Not run |
+| From exec to proven, ms | 111, 108, 122 | Not run |
 
 ## The first native figures
 
