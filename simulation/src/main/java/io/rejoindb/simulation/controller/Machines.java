@@ -8,6 +8,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.Generation;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -20,6 +21,7 @@ import io.rejoindb.controller.model.MachineModel;
 import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.InitCommand;
+import io.rejoindb.simulation.host.ClientRequest;
 import io.rejoindb.simulation.host.Cluster;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ExitCause;
@@ -31,7 +33,6 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Violation;
 import io.rejoindb.simulation.network.Links;
-import io.rejoindb.simulation.scenario.Script;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -121,7 +122,17 @@ final class Machines {
     }
     new InitCommand(environment, group.scheduler(), 0).start();
     requireConvergence();
-    new Script(group).activateLatestFormat();
+    activateLatestFormat();
+  }
+
+  private void activateLatestFormat() {
+    CoreHost leader = cluster.listServingCores().getFirst();
+    leader.proposeFormat(GroupFormat.LATEST);
+    ClientRequest write = cluster.submitWrite(leader, requireNonNull(leader.getSession()), 0);
+    group.environment().loop().runFor(SECOND);
+    if (write.getOutcome() != ClientRequest.Outcome.WRITE_ACKNOWLEDGED) {
+      throw new Violation("Convergence", "the format's write is " + write.getOutcome());
+    }
   }
 
   Group getGroup() {
