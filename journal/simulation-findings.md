@@ -352,6 +352,12 @@ At 4.345 s, the previous leader's monotonic clock had jumped by 132 ms, which is
 The checker allowed such an error only for the leader that acknowledged a write. It now also allows a former leader's, until the time that this one can have reported.
 Dating the entries by the successor's lower clock was rejected on paper: the archive cannot tell which leader erred, and the same error remains without a handover.
 
+## A former voter without a history
+
+In seed 51124449 of 8b283357, a forced recovery named an empty member as a voter. It crashed before it had stored the history, and was demoted. Then one more volume of three was replaced by a clone without data, and the group waited for `force-recover`.
+That is a defect of the core, without a wrong answer: [such a volume matched](#ten-million-seeds) only while its seat voted, although a demotion adds nothing that it could have lost.
+It now matches by the generation with which it last voted, like any other volume. A learner that has never voted still does not match without a history. The script is `RECOVER_WITH_FORMER_VOTER_WITHOUT_HISTORY`.
+
 ## The cost of a seed
 
 A profile of the default mix is flat: the largest own method takes 3%, and the production cores take 38% in all. So no change gives a factor.

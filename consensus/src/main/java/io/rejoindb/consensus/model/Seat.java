@@ -60,8 +60,14 @@ public record Seat(
    * learner acknowledged was counted, so the volume of the last voter is as good as the learner's.
    */
   public boolean isMatchedBy(List<GenerationId> generations) {
-    return isListedIn(generations)
-        || (lastVoterGeneration != null && generations.contains(lastVoterGeneration));
+    return isListedIn(generations) || isLastVoterListedIn(generations);
+  }
+
+  /** Returns whether the generation that votes, or has voted last, is in {@code generations}. */
+  public boolean isLastVoterListedIn(List<GenerationId> generations) {
+    return isVoter()
+        ? isListedIn(generations)
+        : lastVoterGeneration != null && generations.contains(lastVoterGeneration);
   }
 
   /** Returns this seat with the same process in {@code newRole}. */

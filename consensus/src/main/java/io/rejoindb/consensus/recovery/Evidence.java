@@ -155,9 +155,8 @@ final class Evidence {
       // Only init and force-recover name a voter before its volume has stored the history. A volume
       // with a plan is activated instead.
       return report.planId() == null
-          && seat.isVoter()
           && !seat.isWitness()
-          && seat.isListedIn(report.generations());
+          && seat.isLastVoterListedIn(report.generations());
     }
     return report.hasHistory(history) && seat.isMatchedBy(report.generations());
   }

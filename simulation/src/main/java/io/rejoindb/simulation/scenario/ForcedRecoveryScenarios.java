@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.scenario;
 
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.host.ClientRequest;
@@ -87,6 +88,19 @@ final class ForcedRecoveryScenarios {
 
   /** A forced recovery makes B a voter, and B crashes before it stores the history. C is wiped. */
   static void recoverWithVoterWithoutHistory(Script script) {
+    crashVoterBeforeHistory(script);
+    recoverWithoutLastMember(script);
+  }
+
+  /** As {@link #recoverWithVoterWithoutHistory}, but B has lost its vote meanwhile. */
+  static void recoverWithFormerVoterWithoutHistory(Script script) {
+    crashVoterBeforeHistory(script);
+    script.requireRole("B", Role.ABSENT);
+    script.requireWrite();
+    recoverWithoutLastMember(script);
+  }
+
+  private static void crashVoterBeforeHistory(Script script) {
     script.cutPower("ABC");
     script.restart("A");
     script.startEmpty("BC");
@@ -96,6 +110,9 @@ final class ForcedRecoveryScenarios {
     script.cutPower("B");
     script.requireWrite();
     script.requireWrite();
+  }
+
+  private static void recoverWithoutLastMember(Script script) {
     script.cutPower("AC");
     script.restart("AB");
     script.startEmpty("C");

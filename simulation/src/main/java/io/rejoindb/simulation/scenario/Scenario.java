@@ -88,6 +88,8 @@ public enum Scenario {
   ABANDON_REBUILD(3, 0, RebuildScenarios::abandonRebuild),
   FORCE_RECOVERY_BEHIND_LATER_EPOCH(3, 0, ForcedRecoveryScenarios::forceRecoveryBehindLaterEpoch),
   RECOVER_WITH_VOTER_WITHOUT_HISTORY(3, 0, ForcedRecoveryScenarios::recoverWithVoterWithoutHistory),
+  RECOVER_WITH_FORMER_VOTER_WITHOUT_HISTORY(
+      3, 0, ForcedRecoveryScenarios::recoverWithFormerVoterWithoutHistory),
   RECOVER_BESIDE_SIBLING_HISTORY(3, 0, ForcedRecoveryScenarios::recoverBesideSiblingHistory),
   REUSE_REFUSED_SIBLING_VOLUME(3, 0, ForcedRecoveryScenarios::reuseRefusedSiblingVolume),
   ABANDON_FORCED_RECOVERY(5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonForcedRecovery),

@@ -79,6 +79,7 @@ class MutationTest {
     "LOSE_MEMBER_BESIDE_PLACEHOLDER, consensus.leader.Leader, || isWitnessBehindPlaceholder(seat), ''",
     "WIPE_WITNESS_AND_VOTER_BESIDE_LEARNER, consensus.recovery.RecoveryMembership, - retainedWitnesses.size(), ''",
     "RECOVER_WITH_MANY_CLONES, consensus.recovery.Coordinator, retries.staggerRetry();, ''",
+    "RECOVER_WITH_FORMER_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, seat.isLastVoterListedIn(, seat.isVoter() && seat.isListedIn(",
     "RECOVER_WITH_VOTER_WITHOUT_HISTORY, consensus.recovery.Evidence, if (report.history() == null), if (false)",
     "ABANDON_UNCOMMITTED_HISTORY, consensus.rejoin.Fencing, 'if (isInEffect(peerHistory, history, report))', if (true)",
     "ABANDON_FORCED_RECOVERY, consensus.model.Watermark, !provenInHistory, false",
