@@ -99,6 +99,11 @@ public final class Assessor {
       return verification;
     }
     Optional<PeerTable.PeerReport> better = evidence.findLaterPosition(MemberKind.DATA);
+    if (better.isPresent() && state.isLeaving()) {
+      // It will not coordinate, and a copy may discard its store to make space.
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.YIELDING, List.of(), state.getName() + " is shutting down");
+    }
     if (better.isPresent()) {
       imageFetcher.copyLog(better.get().peer());
       return new RecoveryObstacle(
