@@ -211,3 +211,16 @@ These VMs keep `O_DIRECT` writes, so the runs test the identity, the store and t
 - **A stop of all processes starts needless copies.** A member that is a few entries behind a stopping leader [copies its log](../docs/protocol.md#rule-4-recovery-without-a-proven-quorum), with the whole store, although it may be stopping too.
   That happened 75 times in six stops, and 59 copies were installed before the exit. Such a log starts at the store's position. In the two cases that were examined, its holder led next, and a member
   that was 10 or 25 entries behind needed a snapshot. Three members logged `LOG_SET_ASIDE` for two entries each. Nothing was lost. A large store could not be copied within the 2 s of a shutdown; that was not run.
+
+### Latency beside 6c1150a0
+
+The rounds so far, without a failed request or a violation. *Unpaced* is 8b283357 without any read pacing. Times are in ms.
+
+| Period | Build | Round | Write p50; p99 | Bare write | Worst group's p99 | Read p50; p99 | Cores | In a run queue | Steal, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Steady | 6c1150a0 | 1 | 8.7; 34 | 6.2; 34 | 91 | 7.3; 34 | 19.0 | 43 | 8 |
+| | 8b283357 | 1 | 8.8; 36 | 6.4; 33 | 53 | 8.6; 38 | 17.4 | 38 | 11 |
+| | Unpaced | 1 | 9.8; 43 | 6.7; 35 | 77 | 7.9; 44 | 18.3 | 45 | 11 |
+| Roll | 6c1150a0 | 1 | 10.9; 49 | 7.1; 32 | 67 | 9.6; 49 | 19.0 | 47 | 8 |
+| | 8b283357 | 1 | 8.6; 44 | 6.1; 37 | 106 | 8.8; 45 | 18.2 | 41 | 9 |
+| | Unpaced | 1 | 8.6; 35 | 6.2; 25 | 59 | 7.0; 34 | 19.1 | 45 | 6 |
