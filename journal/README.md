@@ -147,6 +147,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [history-checker](history-checker.md): Checking every operation of a large history
 - [independent-check](independent-check.md): The audit, and what it found
 - [promise-conflicts](promise-conflicts.md): Statements of the manual that contradicted each other
+- [release-checks](release-checks.md): Upgrades, earlier data, applications and the scripts of earlier bugs, on the last build
 
 ## Figures of earlier builds
 
