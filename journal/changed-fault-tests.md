@@ -624,3 +624,16 @@ The reader wrote none of them, and compared the two sections above with the diff
 | --- | --- | --- |
 | `GroupRecord`, for `RestoresAreExact` | A write's time may also be off by a former leader's undetectable clock error, for that long after its successor began to serve. | [A clock error outlasted its leader](simulation-findings.md#a-clock-error-that-outlasted-its-leader). Weaker in that interval only, which the manual now names. |
 | `StockClientsTest`, scenario `stallBehindMoved` | It was expected to fail. It now requires that the pipeline's second write gets `NOTAPPLIED`, and is not applied. | [The hole is closed by an error](client-profiles.md#a-pipeline-that-is-redirected-twice). |
+
+## A second reading of the changes from dea48514 on
+
+The reader wrote none of them, except the last row's.
+
+| Change | Verdict |
+| --- | --- |
+| dea48514 and 489c0a2c: `StockClientsTest`, `relayed-calls.js` | As strict. Each adds a scenario. Otherwise only helpers were extracted, with the same faults and assertions. |
+| c7458c8e: `stallBehindMoved` | Stricter: an expected failure became a required result. It accepts an error instead of both writes, and its final read shows that the refused one was not applied. `delayRedirections` keeps its delays. |
+| 7d0610c0: `GroupRecord` | Weaker, by the former leader's injected error, and not at all in a run without one. `checkCopyIsCurrent` takes the largest allowance of a run, so it can be wider outside the interval too. The manual names the error. |
+| 4c455a9f: `Machines` | As strict. The format's write must still be acknowledged, now within 1 s. |
+| c085e156: `ForcedRecoveryScenarios` | As strict. The former script is split into two halves, in the same order. |
+| fd68d364: `ShutdownMarkTest` and one test of `VolumeTest` | Deleted with the shutdown mark, which was all that they tested |

@@ -232,3 +232,43 @@ It kept its volume and ports, logged nothing, and passed `/probes/started`. That
 
 The first version lost its last log line in one run of ten, because the log's writer needs a thread too. It now writes that line directly.
 RocksDB aborts if it cannot start a thread, and the native runtime exits with 13 if it cannot at its start. Both only end the process.
+
+## The shutdown mark, the heap's chunks, paced reads and the relay
+
+A new client and checker ran against native servers in groups of five, on 8 vCPUs of a shared 32-vCPU AMD EPYC VM at a load average of 55 to 115. Volumes were on tmpfs, except in three runs. Packets were dropped with nftables.
+Clients sent pipelines of `APPEND` and `GET` to a few unevenly chosen keys. The checker took each write's index from the key's final value, and checked replies, refusals, duplicates, holes, and the order in real time and on each connection.
+It rejected a falsified loss and a falsified stale read in each run. Further readers sent to every member without waiting, so that a paused leader held reads that began after its successor's writes.
+
+**No run under load lost a write or answered wrongly. Two scripts, written from the code, each showed a fault:**
+
+| Fault | With the trigger; without | Outcome |
+| --- | --- | --- |
+| The shutdown mark [hid batches](native-restart.md#the-end-mark-was-removed) that made a voter's volume corrupt at its next crash. Three such volumes stopped the group. | 3 of 3; 0 of 3 | The mark was removed. The same copies were then reported at once, and the group recovered, in three runs of three. |
+| A pipeline of ioredis was applied as 1, 2, 4, 3, when a former leader's late `MOVED` was read between two `ASK` replies of a probe | 6 of 6; 0 of 6 | See [client-profiles](client-profiles.md) |
+
+| Subject | Commit | Faults | Acknowledged appends | Evidence that the path ran |
+| --- | --- | --- | --- | --- |
+| Two of the three holders of the last writes get one of 18 damages, and the group restarts with the intact holder last | 8b283357 | 118 rounds, half with a witness and on ext4 | 111,266 | All 590 clean stops left a shutdown mark. All 133 volumes that had to be reported as corrupt were. Of 14 with an old mark, an old identity and a hole at the mark, 8 were accepted. |
+| SIGKILL of all five within 0.5 s of a start after a clean stop | 8b283357 | 580 kills | In the row above | 100 came before the volume was open. No volume was reported as corrupt. |
+| Concurrent syncs of a fresh copy, each delayed by up to 40 ms | fd68d364 | 30 starts | 10,656 | In 15, every file was synced before the new generation, on 8 to 10 threads in all. In 15, a failed sync gave exit code 4 before it. |
+| Paced reads beside paused, cut-off, deposed and duplicated leaders | 8b283357, fd68d364 | 148 | 244,714, and 1,013,181 reads | The leader's busiest thread waited for a CPU over twice as long as it ran before 126 faults, and once to twice before 22. A successor served during 88. |
+| Quick repeated rolls | 8b283357 | 105 restarts | 269,800 | 27 stopped the leader. No outcome was unknown. |
+| Descriptor limits of 64 and 256, with floods on all three ports, kills and wipes | 8b283357 | 65 | 238,141 | 509 reads met the limit of clients. No process exited by itself. |
+| A replaced volume returns, while its replacement, the leader or the group is killed | 8b283357 | 34 | 619,468 | 23 were dismissed, and 11 superseded. No replacement exited by itself. |
+| ioredis with TLS and three users, while a slot moves back and forth and its target's leader is killed, paused or stopped | 8b283357, fd68d364 | 53 moves, 41 faults | 711,672 | In the last run, 5,019 calls were relayed, and 789 were in flight at a fault. No write of the read-only user was applied. |
+
+The library resends the calls on a closed connection, so those were checked only for their acknowledged index.
+
+**Large values.** On 8b283357 with the least memory setting of 512 MiB, 18,098 writes of 100 KiB to 8 MiB and 70,931 reads ran beside kills, wipes and transfers. Every byte was right.
+A third of the writes were gaps that `SETRANGE` must fill with zeros, and no other value had a zero byte in its body. A process peaked at 295 MiB of anonymous memory, and fell to at most 67 MiB when idle.
+
+**Lettuce's `keysLegacy`** listed 30 fixed keys of three groups 50 times a second.
+
+| Faults | Commit | Exact; failed; wrong |
+| --- | --- | --- |
+| 10 leaders down, paused, cut off from gossip or at new addresses | 8b283357 | 19,422; 22,803; 0 |
+| 4 restarts of the cluster at new addresses, which was a known issue | 8b283357 | Wrong after each |
+| 25 such restarts | fd68d364 | 100; 18,438; 0 |
+| 6 restarts of one group at new addresses | fd68d364 | 8,869; 12,850; 0 |
+
+Once, in the 25 restarts, the library completed no call for about 40 s. It used its default refresh sources, not the manual's. That was not investigated.

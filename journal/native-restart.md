@@ -93,7 +93,7 @@ The figures above include it. An independent test showed that the generation doe
 and the rest of the segment after its restart. That copy was opened like a rollback, and its member voted again. But the later batches stayed behind the log's end, with the segment's salt, and the next crash found them.
 
 Three members got such a copy, one at a time and with five voters in between. After SIGKILL of the idle group, all three volumes were corrupt, and it had no leader: in three runs of three, and in none of three with whole rollbacks.
-Further writes overwrite those batches, so 14 such damages under load had shown nothing.
+Further writes overwrite those batches, so eight such volumes under load had shown nothing.
 
 | Option | Verdict |
 | --- | --- |
