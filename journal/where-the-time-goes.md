@@ -220,13 +220,19 @@ The rounds so far, without a failed request or a violation. *Unpaced* is 8b28335
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Steady | 6c1150a0 | 1 | 8.7; 34 | 6.2; 34 | 91 | 7.3; 34 | 19.0 | 43 | 8 |
 | | | 2 | 11.4; 54 | 8.2; 56 | 79 | 9.9; 54 | 18.2 | 46 | 12 |
+| | | 3 | 9.8; 46 | 7.3; 40 | 112 | 8.0; 46 | 18.0 | 44 | 12 |
 | | 8b283357 | 1 | 8.8; 36 | 6.4; 33 | 53 | 8.6; 38 | 17.4 | 38 | 11 |
 | | | 2 | 8.8; 44 | 6.5; 33 | 99 | 8.8; 46 | 17.6 | 36 | 9 |
+| | | 3 | 8.6; 51 | 6.5; 42 | 100 | 8.6; 52 | 17.3 | 35 | 10 |
 | | Unpaced | 1 | 9.8; 43 | 6.7; 35 | 77 | 7.9; 44 | 18.3 | 45 | 11 |
 | | | 2 | 11.7; 110 | 8.5; 119 | 244 | 10.0; 172 | 18.1 | 46 | 14 |
+| | | 3 | 11.8; 59 | 8.7; 59 | 87 | 9.9; 67 | 17.7 | 47 | 15 |
 | Roll | 6c1150a0 | 1 | 10.9; 49 | 7.1; 32 | 67 | 9.6; 49 | 19.0 | 47 | 8 |
 | | | 2 | 10.4; 56 | 7.4; 45 | 132 | 8.9; 52 | 18.8 | 50 | 12 |
+| | | 3 | 9.1; 30 | 6.5; 26 | 53 | 7.7; 28 | 18.8 | 47 | 9 |
 | | 8b283357 | 1 | 8.6; 44 | 6.1; 37 | 106 | 8.8; 45 | 18.2 | 41 | 9 |
 | | | 2 | 9.4; 85 | 6.6; 82 | 116 | 9.8; 116 | 18.2 | 39 | 9 |
+| | | 3 | 8.7; 40 | 6.3; 35 | 95 | 8.9; 41 | 18.0 | 39 | 9 |
 | | Unpaced | 1 | 8.6; 35 | 6.2; 25 | 59 | 7.0; 34 | 19.1 | 45 | 6 |
 | | | 2 | 9.2; 45 | 6.4; 39 | 100 | 7.3; 45 | 19.3 | 50 | 8 |
+| | | 3 | 10.3; 42 | 7.3; 49 | 109 | 8.3; 42 | 18.8 | 53 | 12 |
