@@ -184,11 +184,12 @@ One machine can neither drop its page cache as a power loss does, nor give 40 gr
 2. At the site's density, how does it compare with 6c1150a0, steadily and in a faulty roll? Does [read pacing](steady-costs.md#read-rounds) pay for its cost to reads?
 
 The cluster was **scaled down** to 40 groups of five on 18 AMD EPYC VMs with 4 vCPUs, with 10 to 12 replicas each, and the witness on one more. Traffic crossed the same tunnels.
-Five VMs sent the site's load per group, 16% of it through a gateway; two others were dropped beforehand, for 9 and 22% steal. A group had 16 MiB of bulk values and 2,250 partitions of orders.
+Five VMs sent the site's load per group, 16% of it through a gateway; two others were dropped beforehand, for 9 and 22% steal in a synthetic load, in which the median server had 3% and the worst 42%.
+A group had 16 MiB of bulk values and 2,250 partitions of orders.
 
 ### Power losses
 
-**17 power losses of all servers lost no write, and no volume was corrupt.** The load ran throughout, in two parts. They had 2.05 million acknowledged writes among 14.4 million checked operations,
+**On 8b283357, 17 power losses of all servers lost no write, and no volume was corrupt.** The load ran throughout, in two parts. They had 2.05 million acknowledged writes among 14.4 million checked operations,
 and no violation. Each part ended by reading back all its orders and all 20,480 bulk values. 16,607 requests timed out.
 
 | The power failed | Times | Processes at that moment, in all | The last group wrote, s after the last start |
@@ -209,12 +210,24 @@ These VMs keep `O_DIRECT` writes, so the runs test the identity, the store and t
 - **Five volumes were refused, rightly.** The power failed while the script was making a rollback or a clone, or before the new process listened, so both identity files were unreadable.
   Four of those groups recovered without the member. The fifth member had been a voter, and its group [waited](../docs/guarantees.md#why-recovery-waits) for 26 s, until the script had emptied the volume and started it again.
 - **A stop of all processes starts needless copies.** A member that is a few entries behind a stopping leader [copies its log](../docs/protocol.md#rule-4-recovery-without-a-proven-quorum), with the whole store, although it may be stopping too.
-  That happened 75 times in six stops, and 59 copies were installed before the exit. Such a log starts at the store's position. In the two cases that were examined, its holder led next, and a member
+  That happened 76 times in six stops, and 59 copies were installed before the exit. Such a log starts at the store's position. In the two cases that were examined, its holder led next, and a member
   that was 10 or 25 entries behind needed a snapshot. Three members logged `LOG_SET_ASIDE` for two entries each. Nothing was lost. A large store could not be copied within the 2 s of a shutdown; that was not run.
+
+These runs missed a flaw of the end mark: it hid the damage of a slow copy that spans a restart. All copies here were of stopped or paused processes.
+Commit fd68d364 reverted the mark, and since 49fb2b46 a member that is shutting down starts no copy.
+
+**Six more power losses on d2aa9a02, which has both, lost nothing either:** two in a roll, and one each after a clean stop, in the start after that, in a start after a clean stop, and after a start on copies of all volumes.
+They had 637,000 acknowledged writes among 5.1 million checked operations, the same read-back, and no corrupt or refused volume. All 227 control files were empty. Every group had a leader within 0.7 s
+of the last start, and wrote within 3.6 s. 87,965 requests failed; two of the losses took over 5 s to complete. In its three stops of all processes, no stopping member started a copy, against 44 of the earlier 76.
+**21 copies remain,** by members whose own signal had not yet arrived.
 
 ### Latency beside 6c1150a0
 
-The rounds so far, without a failed request or a violation. *Unpaced* is 8b283357 without any read pacing. Times are in ms.
+Each run started a new cluster on the same VMs, and measured 30 steady seconds and then 65 s of a faulty roll. That had the site's shares of faults, but a round every 12 s instead of 30.
+*Unpaced* is 8b283357 with `MAX_UNSHARED_ROUND_COUNT = 0`, which turns all read pacing off; 6c1150a0 paces above a wait ratio of 2. The gateway was of the servers' build, and the generators were always 8b283357.
+The three builds alternated, and each went first once. **No request failed, and 41 million operations and the bulk values had no violation.**
+
+Times are in ms. *Cores* and *in a run queue* count all server threads. Steal is that of all servers together: the median one had 5 to 11%, and the worst 15 to 60%.
 
 | Period | Build | Round | Write p50; p99 | Bare write | Worst group's p99 | Read p50; p99 | Cores | In a run queue | Steal, % |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -236,3 +249,26 @@ The rounds so far, without a failed request or a violation. *Unpaced* is 8b28335
 | | Unpaced | 1 | 8.6; 35 | 6.2; 25 | 59 | 7.0; 34 | 19.1 | 45 | 6 |
 | | | 2 | 9.2; 45 | 6.4; 39 | 100 | 7.3; 45 | 19.3 | 50 | 8 |
 | | | 3 | 10.3; 42 | 7.3; 49 | 109 | 8.3; 42 | 18.8 | 53 | 12 |
+
+The ratios below are geometric means of the six pairs with the same period and round. In parentheses is the number of pairs in which 8b283357 was lower.
+
+| 8b283357 divided by | 6c1150a0 | Unpaced |
+| --- | --- | --- |
+| Cores | 0.95 (6) | 0.96 (6) |
+| Threads in a run queue | 0.82 (6) | 0.80 (6) |
+| Write p50 | 0.88 (5) | 0.87 (4) |
+| The same, each relative to its bare write | 0.98 (5) | 0.98 (5) |
+| Read p50 | 1.05 (2) | 1.07 (2) |
+| The same, each relative to its bare read | 1.15 (0) | 1.18 (0) |
+| Write p99 | 1.10 (2) | 0.93 (4) |
+| The same, relative to the bare write | 1.00 (3) | 1.08 (3) |
+| Worst group's write p99 | 1.08 (3) | 0.91 (3) |
+| Read p99 | 1.22 (2) | 0.92 (4) |
+
+- **The tail did not improve.** Every write p99 is 0.9 to 1.5 times the bare one beside it, whichever build ran, and no worst group met 50 ms. The two highest, 85 and 110 ms, came with one starved generator.
+- **Pacing saves 4% of the cores and a fifth of the run-queue wait,** and both were lower in every pair. That is nearly the whole gain since 6c1150a0, so the code layout's 3% did not show. The leaders' wait ratio was 1.3 to 1.7, against 1.6 to 2.0 with the other builds.
+- **Whether it pays is not established.** Without it, the median read is 1.6 to 2.0 ms faster than the median write, and with it they are level. Writes gained between 2 and 13%, and reads lost between 7 and 18%.
+  The bare requests cannot decide between those ends: they remove the differences in steal, but also whatever pacing frees for everything on the machine. With four reads to a write, the typical request is no faster.
+- **A restart is faster:** 204 to 230 ms from the signal to a proven voter in the median, against 246 to 266. Opening the volume took 58 to 62 ms, against 74 to 76. That still includes the reverted end mark.
+- **This size is easier than the site,** although its steal was higher. On 6c1150a0 itself, a median write took 1.3 to 1.5 times a bare one, against the site's 1.7. A server has fewer peers, and a leader five clients instead of 38.
+  Pacing may gain more where the run queues are longer; that was not measured.
