@@ -192,3 +192,16 @@ Failing a call behind that `MOVED` too was rejected on paper. Every client would
 A `MOVED` to this replica itself would make the library reload its map and resend here, but that resend cannot be told from a later command with the same bytes.
 
 The tests are `StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` and `ioredisFailsTheRestOfAPipelineIfItsSlotReturnsBehindARedirection`. `ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwiceWhileItsSlotReturns` is expected to fail.
+
+### A resend during a probe
+
+A second case needs no return of the slot. The former leader's replies to w2 and w3 arrive after 2 s of relaying, so both get `ASK`. The library reads the first `ASK`, then the former leader's `MOVED` for w4, and then the second `ASK`.
+The first `ASKING` has ended the probe, so w4 is relayed ahead of w3. An independent test got the value 1243 in six runs of six, and 1234 in all six in which that `MOVED` came before the first `ASK`.
+
+Nothing was built. `ioredisKeepsTheOrderOfAPipelineThatIsResentDuringAProbe` is expected to fail.
+
+| While resends are pending, another request for the slot | On paper |
+| --- | --- |
+| Gets `ASK` too | A busy slot's probe never ends. Nor does one whose `ASK` the library reports instead of following it, as in a pipeline with a transaction, and all such pipelines would then fail. |
+| The same, for a limited time | It only takes a second stall, and those pipelines fail for that time. |
+| Gets `ASK`, and the remaining resends get `MOVED` | The most promising. But it widens the case above, and resent transactions need an exception. |

@@ -39,7 +39,7 @@ function stallReplies(socket) {
   const push = socket.push.bind(socket);
   const lines = [];
   socket.push = (data) => lines.push(...String(data).split(/(?<=\n)/));
-  return () => push(lines.shift());
+  return () => lines.length > 0 && push(lines.shift());
 }
 
 /** The slot returns between the two writes, and a resend of the first would arrive last. */
@@ -120,6 +120,22 @@ const scenarios = {
   /** The slot returns between the second write's MOVED and the third write's resend. */
   delayRedirectionsUntilReturn: () =>
     appendWithDelayedRedirections(() => setTimeout(1_000).then(waitForMove)),
+
+  /** The former leader's last MOVED arrives between the two ASK replies of its successor. */
+  async interleaveRedirections() {
+    const deliverMoved = stallReplies(getSocket(3300));
+    const results = cluster.pipeline([...'1234'].map((digit) => ['append', 'b', digit])).exec();
+    await setTimeout(1_000);
+    deliverMoved();
+    await setTimeout(3_500);
+    const deliverAsk = stallReplies(getSocket(0));
+    for (const deliverReply of [deliverMoved, deliverMoved, deliverAsk, deliverMoved]) {
+      deliverReply();
+      await setTimeout(500);
+    }
+    setInterval(deliverAsk, 10);
+    return (await results).map(([error, length]) => error ?? length).join(' ');
+  },
 
   /** A probe ends with MOVED. The pipeline is sent before the library has read that. */
   async stallBehindMoved() {

@@ -360,6 +360,21 @@ class StockClientsTest {
     assertThat(result).startsWith("1 2 ");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a command that the library resends alone passes one that has yet to follow its ASK",
+      withExceptions = AssertionError.class)
+  void ioredisKeepsTheOrderOfAPipelineThatIsResentDuringAProbe() throws Exception {
+    LocalCluster cluster = startStableCluster();
+
+    String result =
+        runAroundChange(
+            createRelayCommand(cluster, "interleaveRedirections"),
+            () -> moveSlotAndLeader(cluster));
+
+    assertThat(result).isEqualTo("1 2 3 4");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void countersStayExactWhileTheirSlotAndLeadershipReturn(boolean isRedisPy) throws Exception {
