@@ -637,3 +637,10 @@ The reader wrote none of them, except the last row's.
 | 4c455a9f: `Machines` | As strict. The format's write must still be acknowledged, now within 1 s. |
 | c085e156: `ForcedRecoveryScenarios` | As strict. The former script is split into two halves, in the same order. |
 | fd68d364: `ShutdownMarkTest` and one test of `VolumeTest` | Deleted with the shutdown mark, which was all that they tested |
+
+## The removal of the probe for ioredis
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `StockClientsTest`, scenarios `stallBehindRedirection`, `learnOwner` and `blockingPop` | They required that no call fails. They now require exactly one `NOTAPPLIED` after the slot's return, and the same order and counts. The first replaces `stallBehindAsk` and the expected failure `stallBehindMoved`. | [The probe is gone](client-profiles.md#sixth-decision-no-probe-before-a-redirection). Weaker about errors, by design. |
+| The same, scenarios `interleaveRedirections` and `delayRedirectionsUntilReturn` | The first was expected to fail, and now must pass. The second has four commands, since three no longer show a fault. `delayRedirections` holds back its resend for 2 s instead of 1. | The same |

@@ -183,25 +183,34 @@ An independent test delayed three such replies after a move. The first write was
 | Is relayed, as at first | The hole above, which needs no return of the slot |
 | Gets a further probe, whose resends all get `MOVED` | On paper: it only moves the stall between two resends, unless their replies wait for the last one, which may never come |
 | Gets `MOVED` until the slot returns | Built in dea48514. The library queues it behind the first one. But that `MOVED` has no proof: a pipeline that was sent within its round trip, and stalled until the slot had returned, passed its start. |
-| **Gets `MOVED`, and the slot's next request fails if it returns** | Chosen. It is the rule for `WATCH`. |
-
-**The price is one failed call**, for a client that used the probed slot twice within a round trip, if that slot later returns to the same connection. That was first judged too high, but the alternative is a wrong answer.
-
-**What remains.** A command that the library resends from another replica can arrive after the slot's return, and pass the probe's own `MOVED`. That takes a leader change and two moves of the slot, with a reply and a resend both delayed across them.
-Failing a call behind that `MOVED` too was rejected on paper. Every client would then fail one when a cluster shrinks again, and the hole would only move: the failed call's `ASKING` ends the stop, so the next resent command passes.
-A `MOVED` to this replica itself would make the library reload its map and resend here, but that resend cannot be told from a later command with the same bytes.
-
-The tests are `StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` and `ioredisFailsTheRestOfAPipelineIfItsSlotReturnsBehindARedirection`. `ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwiceWhileItsSlotReturns` is expected to fail.
+| Gets `MOVED`, and the slot's next request fails if it returns | Built in c7458c8e. That closed the hole for one failed call, but a command that the library resent after the slot's return still passed the probe's own `MOVED`. |
 
 ### A resend during a probe
 
 A second case needs no return of the slot. The former leader's replies to w2 and w3 arrive after 2 s of relaying, so both get `ASK`. The library reads the first `ASK`, then the former leader's `MOVED` for w4, and then the second `ASK`.
 The first `ASKING` has ended the probe, so w4 is relayed ahead of w3. An independent test got the value 1243 in six runs of six, and 1234 in all six in which that `MOVED` came before the first `ASK`.
 
-Nothing was built. `ioredisKeepsTheOrderOfAPipelineThatIsResentDuringAProbe` is expected to fail.
-
 | While resends are pending, another request for the slot | On paper |
 | --- | --- |
 | Gets `ASK` too | A busy slot's probe never ends. Nor does one whose `ASK` the library reports instead of following it, as in a pipeline with a transaction, and all such pipelines would then fail. |
 | The same, for a limited time | It only takes a second stall, and those pipelines fail for that time. |
 | Gets `ASK`, and the remaining resends get `MOVED` | The most promising. But it widens the case above, and resent transactions need an exception. |
+
+## Sixth decision: no probe before a redirection
+
+The probe of a slot had now caused four faults: a resent transaction failed, a replica read passed for a resend, and two kinds of resent commands passed each other. Its only gain was that no call failed when a slot returned.
+It was deleted. The request that is due gets a plain `MOVED`, and so do the later ones of its slot. If the slot returns, its next call on that connection fails with `NOTAPPLIED`, as it already did behind a `WATCH`.
+That is the option which the fifth decision had rejected for that error. The judgement changed because each repair of the probe added state and left a silent reordering, while the error is reported and can be repeated.
+
+| Rejected on paper | Why |
+| --- | --- |
+| The failure only within a minute of the `MOVED` | A longer stall reopens the first hole |
+| `MOVED` to this replica, so that the library reloads its map and resends here | That resend cannot be told from a later command with the same bytes |
+| Holding a slot's later requests until the probe's resend has arrived | The router would have to execute a connection's requests out of order |
+
+**The price.** A client without a periodic refresh fails one call, for one slot, when a cluster shrinks back under an unchanged leader. So does each connection that blocks on such a slot.
+
+**What remains is the library's.** It continues a redirected pipeline behind a command that has failed, as redis-py does. That failure's `ASKING` ends the stop, so a later resent command is executed, and can pass an earlier one that is delayed.
+With replies and a resend stalled across a leader change and two moves, four appends returned `1 3 NOTAPPLIED 2`. The pipeline always has that error.
+
+The tests are `StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` and `ioredisFailsOneCallIfASlotReturnsBehindItsRedirection`. `ioredisDoesNotContinueARedirectedPipelineBehindAFailedCommand` is expected to fail.

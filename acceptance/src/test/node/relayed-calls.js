@@ -8,8 +8,10 @@ import { setTimeout } from 'node:timers/promises';
 import { Cluster } from 'ioredis';
 
 const [host, port] = process.argv[2].split(':');
-const scaleReads = process.argv[3] === 'replicaReadBehindAsk' ? 'slave' : 'master';
+const scaleReads = process.argv[3] === 'replicaReadBehindRedirection' ? 'slave' : 'master';
 const cluster = new Cluster([{ host, port: Number(port) }], { scaleReads });
+const getErrorCode = (error) => error.message.split(' ')[0];
+const listValues = (results) => results.map(([error, value]) => error ? getErrorCode(error) : value);
 const getOwner = (slot) => cluster.slots[slot][0];
 const getSocket = (slot) => cluster.connectionPool.getInstanceByKey(getOwner(slot)).stream;
 
@@ -34,12 +36,16 @@ function stallSocket(socket, sentCount) {
   };
 }
 
-/** Delays all replies, as a network could. Returns a function that delivers the next line. */
+/** Delays all replies, as a network could. Returns a function that delivers the next line, if any. */
 function stallReplies(socket) {
   const push = socket.push.bind(socket);
   const lines = [];
   socket.push = (data) => lines.push(...String(data).split(/(?<=\n)/));
-  return () => lines.length > 0 && push(lines.shift());
+  return () => {
+    const line = lines.shift();
+    if (line) push(line);
+    return line;
+  };
 }
 
 /** The slot returns between the two writes, and a resend of the first would arrive last. */
@@ -51,37 +57,58 @@ async function appendInStalledPipeline() {
   resumePipeline();
   await setTimeout(500);
   resumeResend();
-  return `${(await results).map(([error, length]) => error ?? length)} ${await cluster.get('b')}`;
+  return `${listValues(await results)} ${await cluster.get('b')}`;
 }
 
-/** The leader has changed too. Its predecessor's three MOVED replies arrive one by one. */
-async function appendWithDelayedRedirections(waitBeforeLastReply) {
+const appendDigits = (digits) => cluster.pipeline([...digits].map((digit) => ['append', 'b', digit]));
+
+/** The leader has changed too. Its predecessor's MOVED replies arrive one by one. */
+async function appendWithDelayedRedirections(digits, waitBeforeThirdReply) {
   const deliverReply = stallReplies(getSocket(3300));
   const resumeResend = stallSocket(getSocket(15495), 0);
-  const results = cluster.pipeline().append('b', '1').append('b', '2').append('b', '3').exec();
+  const results = appendDigits(digits).exec();
   for (const delayMillis of [1_000, 3_500]) {
     await setTimeout(delayMillis);
     deliverReply();
   }
-  await waitBeforeLastReply();
-  deliverReply();
-  await setTimeout(1_000);
+  await setTimeout(1_000).then(waitBeforeThirdReply);
+  while (deliverReply()) await setTimeout(2_000);
   resumeResend();
-  return (await results).map(([error, length]) => error ?? length).join(' ');
+  return listValues(await results).join(' ');
+}
+
+/** Only writes, until the library has learned of each move. Lists the failed calls' errors. */
+async function learnOwner() {
+  let count = 0;
+  const errorCodes = [];
+  const writeUntilRedirected = async () => {
+    for (const owner = getOwner(3300); getOwner(3300) === owner; ) {
+      for (const batch of [cluster.multi(), cluster.pipeline()]) {
+        const values = listValues(await batch.incr('b').incr('b').exec());
+        if (values.at(-1) === 'NOTAPPLIED') errorCodes.push(values.at(-1));
+        while (values.at(-1) === 'NOTAPPLIED') values.pop();
+        if (values.some((value) => value !== ++count)) throw new Error(`got ${values} at ${count}`);
+      }
+    }
+  };
+  await writeUntilRedirected();
+  await waitForMove();
+  await writeUntilRedirected();
+  return [...errorCodes, Number(await cluster.get('b')) === count ? 'OK' : 'wrong count'].join();
 }
 
 const scenarios = {
   stall: appendInStalledPipeline,
 
-  /** After 2 s of relaying, the first write gets ASK. */
-  async stallBehindAsk() {
+  /** After 2 s of relaying, the first write gets MOVED. */
+  async stallBehindRedirection() {
     await cluster.get('b');
     await setTimeout(2_500);
     return appendInStalledPipeline();
   },
 
-  /** The transaction arrives before ASKING, so it gets ASK too, and is the last resend. */
-  async transactionBehindAsk() {
+  /** The transaction is sent before the library has read the first write's MOVED. */
+  async transactionBehindRedirection() {
     await cluster.get('b');
     await setTimeout(2_500);
     const socket = getSocket(3300).pause();
@@ -94,8 +121,8 @@ const scenarios = {
     return output;
   },
 
-  /** Both commands get ASK. A replica read follows ASKING too, and arrives before their resends. */
-  async replicaReadBehindAsk() {
+  /** Both commands get MOVED. A replica read, which follows ASKING, arrives behind them. */
+  async replicaReadBehindRedirection() {
     await cluster.incr('b');
     await setTimeout(2_500);
     const socket = getSocket(3300).pause();
@@ -109,84 +136,46 @@ const scenarios = {
     socket.resume();
     await setTimeout(500);
     resumeResend();
-    const output = (await results).map(([error, value]) => error ?? value).join(' ');
+    const output = listValues(await results).join(' ');
     await replicaRead;
     await waitForMove();
     return output;
   },
 
-  delayRedirections: () => appendWithDelayedRedirections(() => setTimeout(1_000)),
+  delayRedirections: () => appendWithDelayedRedirections('123'),
 
   /** The slot returns between the second write's MOVED and the third write's resend. */
-  delayRedirectionsUntilReturn: () =>
-    appendWithDelayedRedirections(() => setTimeout(1_000).then(waitForMove)),
+  delayRedirectionsUntilReturn: () => appendWithDelayedRedirections('1234', waitForMove),
 
-  /** The former leader's last MOVED arrives between the two ASK replies of its successor. */
+  /** The former leader's last MOVED arrives between two replies of its successor. */
   async interleaveRedirections() {
     const deliverMoved = stallReplies(getSocket(3300));
-    const results = cluster.pipeline([...'1234'].map((digit) => ['append', 'b', digit])).exec();
+    const results = appendDigits('1234').exec();
     await setTimeout(1_000);
     deliverMoved();
     await setTimeout(3_500);
-    const deliverAsk = stallReplies(getSocket(0));
-    for (const deliverReply of [deliverMoved, deliverMoved, deliverAsk, deliverMoved]) {
+    const deliverSuccessorReply = stallReplies(getSocket(0));
+    for (const deliverReply of [deliverMoved, deliverMoved, deliverSuccessorReply, deliverMoved]) {
       deliverReply();
       await setTimeout(500);
     }
-    setInterval(deliverAsk, 10);
-    return (await results).map(([error, length]) => error ?? length).join(' ');
+    setInterval(deliverSuccessorReply, 10);
+    return listValues(await results).join(' ');
   },
 
-  /** A probe ends with MOVED. The pipeline is sent before the library has read that. */
-  async stallBehindMoved() {
-    const socket = getSocket(3300);
-    let hasAsk = false;
-    socket.on('data', (data) => {
-      if (!hasAsk && String(data).includes('-ASK')) {
-        hasAsk = true;
-        socket.pause();
-      }
-    });
-    while (!hasAsk) {
-      cluster.get('b');
-      await setTimeout(500);
-    }
-    await setTimeout(500);
-    const result = appendInStalledPipeline();
-    socket.resume();
-    return result;
-  },
-
-  /** Only writes, until the library has learned of each move. */
-  async learnOwner() {
-    let count = 0;
-    const writeUntilRedirected = async () => {
-      for (const owner = getOwner(3300); getOwner(3300) === owner; count += 4) {
-        const results = [
-          ...await cluster.multi().incr('b').incr('b').exec(),
-          ...await cluster.pipeline().incr('b').incr('b').exec(),
-        ];
-        if (results.some(([, value], index) => value !== count + 1 + index)) {
-          throw new Error(`got ${results} after ${count}`);
-        }
-      }
-    };
-    await writeUntilRedirected();
-    await waitForMove();
-    await writeUntilRedirected();
-    return Number(await cluster.get('b')) === count ? 'OK' : 'wrong count';
-  },
+  learnOwner,
 
   async blockingPop() {
     await cluster.rpush('b', 'x', 'y');
     const [, first] = await cluster.blpop('b', 1);
     await waitForMove();
+    const errorCode = await cluster.blpop('b', 1).catch(getErrorCode);
     const [, second] = await cluster.blpop('b', 1);
-    return `${first},${second}`;
+    return `${first},${errorCode},${second}`;
   },
 };
 
 await Promise.all([cluster.get('a'), cluster.get('b')]);
 await waitForMove();
-console.log(await scenarios[process.argv[3]]());
+console.log(await scenarios[process.argv[3]]().catch(String));
 process.exit(0);

@@ -309,18 +309,15 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
     exchange.appendToSequence(client.getSequence());
-    int slot = exchange.getRequest().getKeySlot();
-    if (relay.isRedirected(slot) && context.topology().acceptsSlot(slot)) {
-      relay.endRedirection(slot);
-    }
     Reply error = pipelineOrder.recordRequest(exchange);
     if (error != null) {
       exchange.setReply(error);
-    } else if (isRedirectionDue(exchange)) {
-      exchange.setReply(pipelineOrder.probeSlot(exchange));
-    } else {
-      router.addExchange(exchange);
+      return;
     }
+    if (isRedirectionDue(exchange)) {
+      exchange.markRedirectionDue();
+    }
+    router.addExchange(exchange);
   }
 
   /** Returns whether a request that would go to the relay should get {@code MOVED} instead. */
@@ -330,9 +327,8 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
         && request.getKeySlot() != Request.NO_SLOT
         && !context.topology().acceptsSlot(request.getKeySlot())
         && client.isPrimary()
-        && !relay.isRedirected(request.getKeySlot())
-        && pipelineOrder.canProbeSlot(exchange)
-        && (!relay.canRelay(request) || redirectTimer.checkTimeout(exchange.getArrivalNanos()));
+        && pipelineOrder.isRedirectionFollowed()
+        && redirectTimer.checkTimeout(exchange.getArrivalNanos());
   }
 
   private void resumeHeldRequests() {

@@ -318,38 +318,44 @@ class StockClientsTest {
       delimiter = ':',
       value = {
         "stall: 1,2 12",
-        "stallBehindAsk: 1,2 12",
-        "transactionBehindAsk: 1 2",
-        "replicaReadBehindAsk: 2 2",
-        "learnOwner: OK",
-        "blockingPop: x,y"
+        "transactionBehindRedirection: 1 2",
+        "replicaReadBehindRedirection: 2 2"
       })
   void ioredisKeepsItsOrderWithoutAnErrorWhileItsSlotLeavesAndReturns(
       String scenario, String expectedResult) throws Exception {
     assertThat(runRelayScenario(scenario)).isEqualTo(expectedResult);
   }
 
-  @Test
-  void ioredisFailsTheRestOfAPipelineIfItsSlotReturnsBehindARedirection() throws Exception {
-    assertThat(runRelayScenario("stallBehindMoved")).matches("1,ReplyError: NOTAPPLIED .* 1");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ':',
+      value = {
+        "stallBehindRedirection: 1,NOTAPPLIED 1",
+        "learnOwner: NOTAPPLIED,OK",
+        "blockingPop: x,NOTAPPLIED,y"
+      })
+  void ioredisFailsOneCallIfASlotReturnsBehindItsRedirection(String scenario, String expectedResult)
+      throws Exception {
+    assertThat(runRelayScenario(scenario)).isEqualTo(expectedResult);
   }
 
-  @Test
-  void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"delayRedirections, 1 2 3", "interleaveRedirections, 1 2 3 4"})
+  void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice(String scenario, String expectedResult)
+      throws Exception {
     LocalCluster cluster = startStableCluster();
 
     String result =
-        runAroundChange(
-            createRelayCommand(cluster, "delayRedirections"), () -> moveSlotAndLeader(cluster));
+        runAroundChange(createRelayCommand(cluster, scenario), () -> moveSlotAndLeader(cluster));
 
-    assertThat(result).isEqualTo("1 2 3");
+    assertThat(result).isEqualTo(expectedResult);
   }
 
   @Test
   @ExpectedToFail(
       value = "a command that the library resends alone has the same bytes as a new call",
       withExceptions = AssertionError.class)
-  void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwiceWhileItsSlotReturns() throws Exception {
+  void ioredisDoesNotContinueARedirectedPipelineBehindAFailedCommand() throws Exception {
     LocalCluster cluster = startStableCluster();
 
     String result =
@@ -357,22 +363,7 @@ class StockClientsTest {
             createRelayCommand(cluster, "delayRedirectionsUntilReturn"),
             List.of(() -> moveSlotAndLeader(cluster), () -> moveSlots(cluster, "3300", 0)));
 
-    assertThat(result).startsWith("1 2 ");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a command that the library resends alone passes one that has yet to follow its ASK",
-      withExceptions = AssertionError.class)
-  void ioredisKeepsTheOrderOfAPipelineThatIsResentDuringAProbe() throws Exception {
-    LocalCluster cluster = startStableCluster();
-
-    String result =
-        runAroundChange(
-            createRelayCommand(cluster, "interleaveRedirections"),
-            () -> moveSlotAndLeader(cluster));
-
-    assertThat(result).isEqualTo("1 2 3 4");
+    assertThat(result).isEqualTo("1 2 NOTAPPLIED NOTAPPLIED");
   }
 
   @ParameterizedTest

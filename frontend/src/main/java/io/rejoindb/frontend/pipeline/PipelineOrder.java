@@ -168,7 +168,6 @@ public final class PipelineOrder {
       state = State.ACCEPTING;
       withheldExchange = null;
       sequence.endRefusal();
-      probe.failPendingResends();
     } else {
       sequence.endRedirection();
     }
@@ -193,29 +192,15 @@ public final class PipelineOrder {
       resends.recordRequest(connection.getSession(), request.getRequest());
     }
     hasReceivedTransaction |= request.isInTransaction();
-    Reply error = probe.recordRequest(request);
-    // ioredis follows no MOVED in a pipeline that has both a transaction and ASKING.
-    request.setLastOfPipeline(request.isLastOfPipeline() && !hasReceivedTransaction);
-    return error;
+    return probe.recordRequest(request) ? ProtocolAbort.ERROR : null;
   }
 
   /**
-   * Returns whether the latest request, {@code request}, may get {@link #probeSlot}. ioredis
-   * reports the {@code ASK} instead of following it if the pipeline also has a transaction.
+   * Returns whether ioredis is likely to follow a {@code MOVED} for the latest request. It reports
+   * that error instead if the pipeline also has a transaction.
    */
-  public boolean canProbeSlot(RecordExchange request) {
-    return !hasReceivedTransaction
-        && connection.getInput().isBetweenRequests()
-        && !probe.hasPendingResends()
-        && !request.isLastOfPipeline()
-        && !request.getRequest().listCommands().isEmpty()
-        && !sequence.hasOpenRefusal()
-        && sequence.findUnreadRefusal(request.getRequest().getKeySlot()) == null;
-  }
-
-  /** Returns the reply to {@code request} that leads to {@link RecordExchange#isLastOfPipeline}. */
-  public Reply probeSlot(RecordExchange request) {
-    return probe.probeSlot(request);
+  public boolean isRedirectionFollowed() {
+    return !hasReceivedTransaction && connection.getInput().isBetweenRequests();
   }
 
   /** Returns the error for a write that would pass the refusal of an earlier pipeline, or null. */

@@ -20,7 +20,7 @@ public final class RecordExchange extends RequestExchange implements RequestRout
   private @Nullable CompletableFuture<Optional<Reply>> replyCheck;
 
   private boolean isInTransaction;
-  private boolean isLastOfPipeline;
+  private boolean isRedirectionDue;
 
   public RecordExchange(Request request) {
     this(request, null);
@@ -101,12 +101,12 @@ public final class RecordExchange extends RequestExchange implements RequestRout
     return isInTransaction;
   }
 
-  void setLastOfPipeline(boolean isLast) {
-    isLastOfPipeline = isLast;
+  /** Makes the request get {@code MOVED} instead of being relayed to another group. */
+  public void markRedirectionDue() {
+    isRedirectionDue = true;
   }
 
-  /** Returns whether a {@link BoundaryProbe} has proved that its pipeline ends with it. */
-  public boolean isLastOfPipeline() {
-    return isLastOfPipeline;
+  public boolean isRedirectionDue() {
+    return isRedirectionDue;
   }
 }

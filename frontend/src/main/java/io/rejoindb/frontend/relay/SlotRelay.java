@@ -26,11 +26,9 @@ import io.rejoindb.records.routing.GroupRelay;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.transport.NettyTaskLoop;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +49,6 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
   private final NavigableMap<Long, RecordExchange> unanswered = new TreeMap<>();
 
   private final Map<Integer, Integer> unansweredCountsBySlot = new HashMap<>();
-
-  /**
-   * The slots whose probe has ended with {@code MOVED}. That request may have been resent from a
-   * pipeline at another replica, whose rest would pass it if it were relayed.
-   */
-  private final Set<Integer> redirectedSlots = new HashSet<>();
 
   /** Is null while no request is unanswered. Later ones depend on {@code sequence} alone. */
   private @Nullable Sequencer sequencer;
@@ -84,28 +76,9 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
         && !sequence.redirectsAllReads()) {
       return Route.REDIRECT;
     }
-    if (exchange.isLastOfPipeline()) {
-      redirectedSlots.add(request.getKeySlot());
-      return Route.REDIRECT_ALONE;
-    }
-    return canRelay(request) && !isRedirected(request.getKeySlot())
-        ? Route.RELAY
-        : Route.REDIRECT_SLOT;
-  }
-
-  /** Returns whether the requests for {@code slot} get {@code MOVED} without a further probe. */
-  public boolean isRedirected(int slot) {
-    return !redirectedSlots.isEmpty() && redirectedSlots.contains(slot);
-  }
-
-  /** Must be called when such a slot has returned, so that it is relayed after its next move. */
-  public void endRedirection(int slot) {
-    redirectedSlots.remove(slot);
-  }
-
-  /** Returns whether another group can execute {@code request} for this connection. */
-  public boolean canRelay(Request request) {
-    return planRequest(request) != null;
+    return exchange.isRedirectionDue() || planRequest(request) == null
+        ? Route.REDIRECT_SLOT
+        : Route.RELAY;
   }
 
   @Override

@@ -11,9 +11,7 @@ public interface GroupRelay<E> {
     /** A write is redirected, and so are the later requests for its slot. */
     REDIRECT,
     /** Like {@link #REDIRECT}, also for a read, which a relayed write would otherwise pass. */
-    REDIRECT_SLOT,
-    /** No later request of its pipeline has its slot, so the redirection stops none. */
-    REDIRECT_ALONE
+    REDIRECT_SLOT
   }
 
   default Route selectRoute(E exchange) {

@@ -383,7 +383,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     Reply reply = replyForSlot.apply(request.getKeySlot());
     if (RequestSequence.isRedirection(reply) && route == GroupRelay.Route.REDIRECT) {
       request.getPosition().markSlotRedirected(request.getKeySlot(), replyForSlot);
-    } else if (RequestSequence.isRedirection(reply) && route == GroupRelay.Route.REDIRECT_SLOT) {
+    } else if (RequestSequence.isRedirection(reply)) {
       sequence.addSlotRedirection(request.getKeySlot(), replyForSlot);
     }
     answerWithError(exchange, reply);
