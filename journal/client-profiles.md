@@ -211,6 +211,16 @@ That is the option which the fifth decision had rejected for that error. The jud
 **The price.** A client without a periodic refresh fails one call, for one slot, when a cluster shrinks back under an unchanged leader. So does each connection that blocks on such a slot.
 
 **What remains is the library's.** It continues a redirected pipeline behind a command that has failed, as redis-py does. That failure's `ASKING` ends the stop, so a later resent command is executed, and can pass an earlier one that is delayed.
-With replies and a resend stalled across a leader change and two moves, four appends returned `1 3 NOTAPPLIED 2`. The pipeline always has that error.
+With replies and a resend stalled across a leader change and two moves, four appends returned `1 3 NOTAPPLIED 2`.
 
 The tests are `StockClientsTest.ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice` and `ioredisFailsOneCallIfASlotReturnsBehindItsRedirection`. `ioredisDoesNotContinueARedirectedPipelineBehindAFailedCommand` is expected to fail.
+
+### The failure of another call
+
+That error need not be in the reordered pipeline. The `ASKING` of any blocked call ends the stop of every slot on its connection. An independent test delayed the second write's resend and the third write's `MOVED`, and failed another caller's request between them.
+Each case gave `1 3 2` in three runs of three, and `1 2 3` in all three without that request.
+
+| The other request | Outcome |
+| --- | --- |
+| Follows a refusal on another slot, while the pipeline's slot stays away | Fixed: `SlotRelay` remembers its redirected slots again until they return, so the third write gets `MOVED` too. The scenario is `delayRedirectionsAcrossRefusal`. |
+| Is the first one for the slot after its return | It remains: the third write then has the same bytes as a new call. `ioredisKeepsTheOrderOfARedirectedPipelineBehindAnotherCallsFailure` is expected to fail. |

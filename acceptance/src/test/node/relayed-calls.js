@@ -144,8 +144,22 @@ const scenarios = {
 
   delayRedirections: () => appendWithDelayedRedirections('123'),
 
+  /** Another caller's refusal provokes ASKING between the second write's MOVED and the third write. */
+  delayRedirectionsAcrossRefusal: () => appendWithDelayedRedirections('123', async () => {
+    await cluster.set('c', 'x'.repeat(9 << 20)).catch(getErrorCode);
+    await setTimeout(500);
+    await cluster.set('c', 'x').catch(getErrorCode);
+  }),
+
   /** The slot returns between the second write's MOVED and the third write's resend. */
   delayRedirectionsUntilReturn: () => appendWithDelayedRedirections('1234', waitForMove),
+
+  /** Another caller's read takes the one failure behind the slot's return. */
+  delayRedirectionsUntilOtherFailure: () => appendWithDelayedRedirections('123', async () => {
+    await waitForMove();
+    await new Promise((resolve) => cluster.refreshSlotsCache(resolve));
+    await cluster.get('b').catch(getErrorCode);
+  }),
 
   /** The former leader's last MOVED arrives between two replies of its successor. */
   async interleaveRedirections() {

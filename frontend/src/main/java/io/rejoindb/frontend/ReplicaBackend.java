@@ -309,6 +309,10 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   private void startRequest(RecordExchange exchange) {
     exchange.setService(context.requests());
     exchange.appendToSequence(client.getSequence());
+    int slot = exchange.getRequest().getKeySlot();
+    if (relay.isRedirected(slot) && context.topology().acceptsSlot(slot)) {
+      relay.endRedirection(slot);
+    }
     Reply error = pipelineOrder.recordRequest(exchange);
     if (error != null) {
       exchange.setReply(error);

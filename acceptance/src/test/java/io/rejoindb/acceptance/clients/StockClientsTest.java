@@ -340,7 +340,11 @@ class StockClientsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"delayRedirections, 1 2 3", "interleaveRedirections, 1 2 3 4"})
+  @CsvSource({
+    "delayRedirections, 1 2 3",
+    "delayRedirectionsAcrossRefusal, 1 2 3",
+    "interleaveRedirections, 1 2 3 4"
+  })
   void ioredisKeepsTheOrderOfAPipelineThatIsRedirectedTwice(String scenario, String expectedResult)
       throws Exception {
     LocalCluster cluster = startStableCluster();
@@ -364,6 +368,21 @@ class StockClientsTest {
             List.of(() -> moveSlotAndLeader(cluster), () -> moveSlots(cluster, "3300", 0)));
 
     assertThat(result).isEqualTo("1 2 NOTAPPLIED NOTAPPLIED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the failure of another call ends the stop of the returned slot",
+      withExceptions = AssertionError.class)
+  void ioredisKeepsTheOrderOfARedirectedPipelineBehindAnotherCallsFailure() throws Exception {
+    LocalCluster cluster = startStableCluster();
+
+    String result =
+        runAroundChanges(
+            createRelayCommand(cluster, "delayRedirectionsUntilOtherFailure"),
+            List.of(() -> moveSlotAndLeader(cluster), () -> moveSlots(cluster, "3300", 0)));
+
+    assertThat(result).startsWith("1 2 ");
   }
 
   @ParameterizedTest

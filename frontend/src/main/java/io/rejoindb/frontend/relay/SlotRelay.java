@@ -26,9 +26,11 @@ import io.rejoindb.records.routing.GroupRelay;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.transport.NettyTaskLoop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,13 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
   private final NavigableMap<Long, RecordExchange> unanswered = new TreeMap<>();
 
   private final Map<Integer, Integer> unansweredCountsBySlot = new HashMap<>();
+
+  /**
+   * The slots that have got {@code MOVED}. {@code sequence} forgets that at the end of any
+   * pipeline, but the rest of one from another replica may still be resent here, and must not be
+   * relayed.
+   */
+  private final Set<Integer> redirectedSlots = new HashSet<>();
 
   /** Is null while no request is unanswered. Later ones depend on {@code sequence} alone. */
   private @Nullable Sequencer sequencer;
@@ -76,9 +85,20 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
         && !sequence.redirectsAllReads()) {
       return Route.REDIRECT;
     }
-    return exchange.isRedirectionDue() || planRequest(request) == null
-        ? Route.REDIRECT_SLOT
-        : Route.RELAY;
+    if (exchange.isRedirectionDue() || planRequest(request) == null) {
+      redirectedSlots.add(request.getKeySlot());
+    }
+    return isRedirected(request.getKeySlot()) ? Route.REDIRECT_SLOT : Route.RELAY;
+  }
+
+  /** Returns whether the requests for {@code slot} get {@code MOVED} instead of being relayed. */
+  public boolean isRedirected(int slot) {
+    return !redirectedSlots.isEmpty() && redirectedSlots.contains(slot);
+  }
+
+  /** Must be called when such a slot has returned, so that it is relayed after its next move. */
+  public void endRedirection(int slot) {
+    redirectedSlots.remove(slot);
   }
 
   @Override
