@@ -644,3 +644,6 @@ The reader wrote none of them, except the last row's.
 | --- | --- | --- |
 | `StockClientsTest`, scenarios `stallBehindRedirection`, `learnOwner` and `blockingPop` | They required that no call fails. They now require exactly one `NOTAPPLIED` after the slot's return, and the same order and counts. The first replaces `stallBehindAsk` and the expected failure `stallBehindMoved`. | [The probe is gone](client-profiles.md#sixth-decision-no-probe-before-a-redirection). Weaker about errors, by design. |
 | The same, scenarios `interleaveRedirections` and `delayRedirectionsUntilReturn` | The first was expected to fail, and now must pass. The second has four commands, since three no longer show a fault. `delayRedirections` holds back its resend for 2 s instead of 1. | The same |
+
+A second reader compared both rows with the diff. The first is weaker only about errors: each scenario requires exactly one, and still checks every value. `learnOwner` would also accept it in the first half, but not twice.
+`transactionBehindRedirection` and `replicaReadBehindRedirection` keep their steps and results. The expected failure's fourth command hides that three commands are still reordered if [another call fails](client-profiles.md#the-failure-of-another-call), which now has a test of its own.

@@ -239,12 +239,14 @@ A new client and checker ran against native servers in groups of five, on 8 vCPU
 Clients sent pipelines of `APPEND` and `GET` to a few unevenly chosen keys. The checker took each write's index from the key's final value, and checked replies, refusals, duplicates, holes, and the order in real time and on each connection.
 It rejected a falsified loss and a falsified stale read in each run. Further readers sent to every member without waiting, so that a paused leader held reads that began after its successor's writes.
 
-**No run under load lost a write or answered wrongly. Two scripts, written from the code, each showed a fault:**
+**No run under load lost a write or answered wrongly. Scripts that were written from the code showed these faults:**
 
 | Fault | With the trigger; without | Outcome |
 | --- | --- | --- |
 | The shutdown mark [hid batches](native-restart.md#the-end-mark-was-removed) that made a voter's volume corrupt at its next crash. Three such volumes stopped the group. | 3 of 3; 0 of 3 | The mark was removed. The same copies were then reported at once, and the group recovered, in three runs of three. |
-| A pipeline of ioredis was applied as 1, 2, 4, 3, when a former leader's late `MOVED` was read between two `ASK` replies of a probe | 6 of 6; 0 of 6 | See [client-profiles](client-profiles.md) |
+| A pipeline of ioredis was applied as 1, 2, 4, 3, when a former leader's late `MOVED` was read between two `ASK` replies of a probe | 6 of 6; 0 of 6 | The probe [was removed](client-profiles.md#sixth-decision-no-probe-before-a-redirection). The order was then right in six runs of six. |
+| Without the probe, [another call's refusal](client-profiles.md#the-failure-of-another-call) let a resent command be relayed past a redirected one | 3 of 3; 0 of 3 | Fixed, and right in three runs of three |
+| So does another call's failure after the slot has returned | 3 of 3; 0 of 3 | A known issue |
 
 | Subject | Commit | Faults | Acknowledged appends | Evidence that the path ran |
 | --- | --- | --- | --- | --- |
@@ -256,11 +258,15 @@ It rejected a falsified loss and a falsified stale read in each run. Further rea
 | Descriptor limits of 64 and 256, with floods on all three ports, kills and wipes | 8b283357 | 65 | 238,141 | 509 reads met the limit of clients. No process exited by itself. |
 | A replaced volume returns, while its replacement, the leader or the group is killed | 8b283357 | 34 | 619,468 | 23 were dismissed, and 11 superseded. No replacement exited by itself. |
 | ioredis with TLS and three users, while a slot moves back and forth and its target's leader is killed, paused or stopped | 8b283357, fd68d364 | 53 moves, 41 faults | 711,672 | In the last run, 5,019 calls were relayed, and 789 were in flight at a fault. No write of the read-only user was applied. |
+| The same without the probe | 6df3c15b, and its fix | 40 moves, 18 faults | 504,388 | 7,321 calls were relayed |
+| Two groups, directly and through a gateway: kills of members, groups and the site, stops, pauses, partitions, wipes, swaps, rollbacks and zombies | fd68d364, 366e4006 | 351 | 3,357,630 | 122 recoveries. In 15 faults, two voters went back to copies without a history. |
 
 The library resends the calls on a closed connection, so those were checked only for their acknowledged index.
+In 18 moves without a fault or the probe, a client with one caller and no refresh failed 17 calls, and one with four callers 114, some by overload. One with a refresh failed calls only in an overload.
 
 **Large values.** On 8b283357 with the least memory setting of 512 MiB, 18,098 writes of 100 KiB to 8 MiB and 70,931 reads ran beside kills, wipes and transfers. Every byte was right.
 A third of the writes were gaps that `SETRANGE` must fill with zeros, and no other value had a zero byte in its body. A process peaked at 295 MiB of anonymous memory, and fell to at most 67 MiB when idle.
+So it was on 366e4006 with 2 GiB, for 11,464 writes and 48,642 reads, at a peak of 522 MiB. How many chunks were reused was not counted.
 
 **Lettuce's `keysLegacy`** listed 30 fixed keys of three groups 50 times a second.
 
@@ -272,3 +278,5 @@ A third of the writes were gaps that `SETRANGE` must fill with zeros, and no oth
 | 6 restarts of one group at new addresses | fd68d364 | 8,869; 12,850; 0 |
 
 Once, in the 25 restarts, the library completed no call for about 40 s. It used its default refresh sources, not the manual's. That was not investigated.
+
+Not reached: a memory limit of a cgroup, a power loss that drops unsynced data, Lettuce 6 itself, blocking commands and `WATCH` through the relay, and high request rates.
