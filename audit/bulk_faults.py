@@ -85,8 +85,7 @@ def swap_and_roll_back(injector):
     other_names = cluster.list_members(group=1)
     cluster.stop_members(other_names)
     snapshots = volumes.take_snapshots(cluster, names[2:4])
-    # A copy can take so long that its member loses its vote.
-    cluster.wait_until_ready(names)
+    injector.wait_until_two_voters_are_spare()
     cluster.signal_members(lagging_names, signal.SIGSTOP)
     injector.wait_for_write()
     time.sleep(0.5)

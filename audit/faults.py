@@ -275,7 +275,7 @@ def hide_last_holder(injector):
     holder = injector.random.choice(names[:3])
     rolled_back_names = [name for name in names[:3] if name != holder]
     snapshots = volumes.take_snapshots(cluster, rolled_back_names)
-    injector.wait_for_write()
+    injector.wait_until_two_voters_are_spare()
     cluster.signal_members(names[3:], signal.SIGSTOP)
     injector.wait_for_write()
     time.sleep(0.5)

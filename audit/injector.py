@@ -39,6 +39,20 @@ class Injector:
         client.retry_command("RJ.ONCE", key, element, "APPEND", key, element)
         client.close()
 
+    def wait_until_two_voters_are_spare(self):
+        """A long pause costs a member its vote, which its own probe shows only after a delay."""
+
+        def read_spare_counts():
+            return {
+                count
+                for name in self.cluster.list_members()
+                for count in self.cluster.read_metric(name, "rejoindb_spare_voters{")
+            }
+
+        self.wait_for_write()  # The group now has a current leader, perhaps beside a deposed one.
+        wait_until(lambda: read_spare_counts() == {2}, "group 0 has two spare voters")
+        self.wait_for_write()  # Commits the last promotion.
+
     def wait_for_requests(self, condition, request_count, description):
         """Waits until `request_count` requests that are sent from now on satisfy `condition`."""
         requests = self.history.requests
