@@ -104,12 +104,12 @@ public final class Core implements CoreExecutor {
   @Override
   public void executeLazily(Runnable callback) {
     ((AbstractEventExecutor) host.getEventLoop())
-        .lazyExecute(() -> driver.runEvent(_ -> callback.run()));
+        .lazyExecute(() -> driver.runOrDeferEvent(_ -> callback.run()));
   }
 
-  /** Runs {@code event} on the core, or never if the core has stopped. */
+  /** Runs {@code event} once the core has started, or never if it has stopped. */
   public void submitEvent(Consumer<Replica> event) {
-    host.getEventLoop().execute(() -> driver.runEvent(event));
+    host.getEventLoop().execute(() -> driver.runOrDeferEvent(event));
   }
 
   /** See {@link Replica#propose}. The callback runs even if the core stops. */

@@ -10,6 +10,8 @@ import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.network.PeerListener;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,9 @@ final class CoreDriver implements PeerListener {
   private final Consumer<Throwable> onFailure;
   private final Runnable endPassTask = this::endPass;
   private final CpuWaitMeter cpuWait;
+  private final List<Consumer<Replica>> earlyEvents = new ArrayList<>();
   private @Nullable Replica replica;
+  private boolean hasStarted;
   private boolean inPass;
   private @Nullable Future<?> timer;
   private long timerDeadlineNanos;
@@ -53,7 +57,10 @@ final class CoreDriver implements PeerListener {
 
   void start(Replica newReplica) {
     replica = newReplica;
+    hasStarted = true;
     runEvent(_ -> {});
+    earlyEvents.forEach(this::runEvent);
+    earlyEvents.clear();
   }
 
   /** Ends the current pass and drops the core. Later events are ignored. */
@@ -67,6 +74,18 @@ final class CoreDriver implements PeerListener {
   private void dropCore() {
     replica = null;
     cancelTimer();
+  }
+
+  /**
+   * Runs {@code event}, or defers it until {@link #start}. The storage starts before the core, and
+   * reports a compaction only once.
+   */
+  void runOrDeferEvent(Consumer<Replica> event) {
+    if (hasStarted) {
+      runEvent(event);
+    } else {
+      earlyEvents.add(event);
+    }
   }
 
   /** Runs {@code event} within a pass, and returns false if there is no core or the event threw. */

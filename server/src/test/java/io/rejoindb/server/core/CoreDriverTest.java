@@ -23,6 +23,8 @@ import io.rejoindb.consensus.port.Ports;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.transport.Channels;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +75,25 @@ class CoreDriverTest {
     eventLoop.submit(startAndStop).syncUninterruptibly();
 
     assertThat(eventCountAtFirstFlush).isCompletedWithValue(1);
+  }
+
+  @Test
+  void eventsThatPrecedeTheStartRunInOrderAfterIt() {
+    List<String> steps = new ArrayList<>();
+    Runnable runSteps =
+        () -> {
+          driver.runOrDeferEvent(_ -> steps.add("first"));
+          driver.runOrDeferEvent(_ -> steps.add("second"));
+          steps.add("start");
+          driver.start(replica);
+          driver.runOrDeferEvent(_ -> steps.add("third"));
+          driver.stop();
+          driver.runOrDeferEvent(_ -> steps.add("after the stop"));
+        };
+
+    eventLoop.submit(runSteps).syncUninterruptibly();
+
+    assertThat(steps).containsExactly("start", "first", "second", "third");
   }
 
   /** Runs one event, and submits the next as a new task. */
