@@ -647,3 +647,8 @@ The reader wrote none of them, except the last row's.
 
 A second reader compared both rows with the diff. The first is weaker only about errors: each scenario requires exactly one, and still checks every value. `learnOwner` would also accept it in the first half, but not twice.
 `transactionBehindRedirection` and `replicaReadBehindRedirection` keep their steps and results. The expected failure's fourth command hides that three commands are still reordered if [another call fails](client-profiles.md#the-failure-of-another-call), which now has a test of its own.
+
+## The audit's wait for two spare voters
+
+Since 20d48cdc, `hide_last_holder` and `swap_and_roll_back` wait for two spare voters before they pause two members, because a slow copy can cost a third its vote.
+A second reader found both as strict: the wait only establishes the fault's precondition, and no check or timeout has changed.
