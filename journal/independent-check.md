@@ -259,7 +259,7 @@ It rejected a falsified loss and a falsified stale read in each run. Further rea
 | A replaced volume returns, while its replacement, the leader or the group is killed | 8b283357 | 34 | 619,468 | 23 were dismissed, and 11 superseded. No replacement exited by itself. |
 | ioredis with TLS and three users, while a slot moves back and forth and its target's leader is killed, paused or stopped | 8b283357, fd68d364 | 53 moves, 41 faults | 711,672 | In the last run, 5,019 calls were relayed, and 789 were in flight at a fault. No write of the read-only user was applied. |
 | The same without the probe | 6df3c15b, 287e9223 | 40 moves, 18 faults | 504,388 | 7,321 calls were relayed |
-| Two groups, directly and through a gateway: kills of members, groups and the site, stops, pauses, partitions, wipes, swaps, rollbacks and zombies | fd68d364, 366e4006, 287e9223 | 417 | 4,143,847 | 145 recoveries. In 19 faults, two voters went back to copies without a history. |
+| Two groups, directly and through a gateway: kills of members, groups and the site, stops, pauses, partitions, wipes, swaps, rollbacks and zombies | fd68d364, 366e4006, 287e9223, 6ececeab | 459 | 4,684,951 | 161 recoveries. In 22 faults, two voters went back to copies without a history. |
 
 The library resends the calls on a closed connection, so those were checked only for their acknowledged index.
 In 18 moves without a fault or the probe, a client with one caller and no refresh failed 17 calls, and one with four callers 114, some by overload. One with a refresh failed calls only in an overload.
