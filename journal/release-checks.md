@@ -20,10 +20,14 @@ They ran on 8 of the 32 vCPUs of a VM whose load average was 45 to 120, mostly s
 | Valkey 8.0.1's tests at a gateway | All three | 1,346 passed, 220 do not apply, none failed |
 | 24 unmodified applications and libraries at a gateway with a namespace, such as BullMQ, Sidekiq, Celery, Redisson and Spring | All three | All passed |
 | The 19 of them that support a cluster, and 9 order and migration jobs, without a gateway | e0f6424c | All passed |
+| A checked history of 60 s with swaps, rollbacks, crashes at a sync and moves; long transactions beside leader changes | e0f6424c | Passed |
 | [122 scripts of earlier bugs](#scripts-of-earlier-bugs) | 8b283357; two on 49fb2b46 | 119 passed, 2 show known faults of libraries, 1 is obsolete |
 | [14 scripts of incidents and operations](#incidents) | 8b283357; two runs on 49fb2b46 | 12 passed, 1 passed only on idle CPUs, 1 failed |
 
-Not run: the earlier fault histories, long transactions and connection limits of the stress tests.
+On the last code, 6ececeab, the README's example, `demo` (69 faults), the faulty roll (78 restarts), the three recoveries, the 24 and 28 applications and the rolling upgrade (345,978 operations, no failed request) passed again.
+So did the archive and another rolling upgrade, on a commit that differs from it only in the journal. The other checks were not repeated there.
+
+Not run: the stress tests of connection limits and overload, and their history with forced recoveries.
 
 ## The audit
 
@@ -40,8 +44,8 @@ In the last of those runs, one recovery did not commit: [a compaction before the
 
 ## Upgrades
 
-Two groups of five were rolled forward, back and forward again, finalized, given a move and rolled once more, under two checked loads of 0.2.0's Java client. All 19,000 records were equal after a cold restart.
-The run with refusals shared its CPUs with two or three audits. Its longest stalls, of 1.7 and 2.3 s in the order load, came during the roll back to 0.2.0.
+Two groups of five were rolled forward, back and forward again, finalized, given a move and rolled once more, under two checked loads of 0.2.0's Java client. All records, 16,000 to 19,000, were equal after a cold restart.
+The run with refusals shared its CPUs with two audits and other checks. Its longest stalls, of 1.7 and 2.3 s in the order load, came during the roll back to 0.2.0.
 
 Each earlier build wrote 2,059 strings and hashes of up to 8 MiB, with expiry times and a token, and was killed. This build opened the volumes, also after `finalize-upgrade` and a move, and restored the backup both as a new cluster and into the live one.
 For ad7e6fde and 0.2.0, it also restored two points of an archive that spans a move, and imported an export; 0.1.0 has neither. Every key, value and expiry time was compared with what the client had written, and on the volumes every version too.
@@ -68,5 +72,5 @@ The two moves under load that had failed on saturated CPUs passed with the eight
 These passed: full volumes, an appended secret, an expiring authority, a certificate without its host name, forms of PEM files, half-open clients, 2,000 TLS clients at once, a paused peer,
 the audit log of `FLUSHALL`, a restart in a zone outage, a restore with the archive, and a returning machine.
 
-- An `MSET` of 14 MiB at 1,000 Mbit/s cost one election in four attempts, beside about eight other clusters on the same CPUs. With those CPUs to itself, it cost none. Each is one run.
+- An `MSET` of 14 MiB at 1,000 Mbit/s cost one election in four attempts, beside the rolling upgrade's load and other scripts on the same CPUs. With those CPUs to itself, on 49fb2b46, it cost none. Each is one run, so load is only the likely cause.
 - After a cold restart with one member's packets of over 1,400 bytes dropped, writes resumed after 22 s, and the script allows 15. The [fallback to small segments](bugs/coordinator-cannot-replicate.md) took 17 s when it was built.
