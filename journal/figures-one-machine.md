@@ -9,6 +9,83 @@ builds run alternately, and a cell lists every run.
 [restarts on a saturated machine](#many-groups-on-one-machine). A replica also takes [more memory](#average-group).
 Unless they name 0.2.0, the figures predate the [second sync of each log batch](bugs/lost-log-segment-is-undetected.md), which made a single write 30 to 50% slower.
 
+## Further runs of 8b283357
+
+Each series had a 32-vCPU AMD EPYC VM of its own, in which 64 GiB of memory were written once beforehand, so that the first run would not pay for the host's page faults. No run had a violation, and requests failed only where a table says so.
+Later commits were not measured. One of them, fd68d364, makes a restart read about 12 MiB of its log instead of 5.
+
+### Against the first working version
+
+Commit 8804776 ran alternately with 8b283357, each with its own generator and client, and the same `orders` workload. 24 groups of five and a witness each got 150 writes/s and 625 reads/s. Larger sites were not tried.
+
+```sh
+./rejoindb bench --groups 24 --scenario rolling-restart --warm-up 40s --duration 60s
+```
+
+| | 8b283357, native | 8804776, JVM |
+| --- | --- | --- |
+| Worst group's write p99, ms | **19, 17, 18** | 4,686; 5,636; infinite |
+| Failed requests, all for overload | **0, 0, 0** | 49, 79, 360 |
+| Steal time, s | 2, 1, 2 | 28, 1, 1 |
+| Write p50, ms | 6.5, 5.3, 6.2 | 173, 164, 162 |
+| Write p99 of all groups, ms | 18, 16, 17 | 2,425; 2,195; 2,114 |
+| Read p50, ms | 1.1, 1.0, 1.0 | 163, 154, 154 |
+| Read p99, ms | 7.6, 6.0, 5.8 | 2,048; 1,843; 1,761 |
+| Longest write stall, ms | 54, 50, 39 | 4,780; 3,699; 5,378 |
+| Restarts | 1,026; 1,042; 1,037 | 146, 172, 169 |
+| Cores per group | 0.73, 0.71, 0.72 | 1.16, 1.16, 1.16 |
+| A replica's anonymous memory, MiB | 23, 23, 23 | 103, 102, 101 |
+| Generator's scheduling lag p99, ms | 1.0, 0.8, 0.9 | 84, 74, 69 |
+
+A p99 is infinite if over 1% of a group's writes failed. The older build's JVMs saturate the machine, so the ratio describes this density, and not a machine with spare CPUs.
+
+### Throughput at 8b283357
+
+[performance.md](../docs/performance.md#throughput) has the commands and the rates of these runs. The first series had much steal time in two of the JVM's three rounds, and SOFAJRaft was slower than ever before, so those cases were repeated on a second VM.
+That one had steal time too. Only the third round of the first series and the second of the other were quiet throughout. SOFAJRaft was slow in both, at 48 and 47 thousand writes/s; the cause was not found.
+0.2.0 ran `bench` with the options that the script gives the others. Its first run of `SET`s was slow without steal time.
+
+| Case | Runtime | Steal time, s | Write p99, ms | CPU per operation, µs |
+| --- | --- | --- | --- | --- |
+| 80% reads | Native | 4, 2, 0; 25, 2, 65 | 18, 12, 12; 17, 10, 19 | 58, 52, 51; 60, 54, 68 |
+| | JVM | 151, 78, 0; 34, 1, 1 | 45, 40, 16; 22, 13, 14 | 94, 183, 52; 69, 51, 52 |
+| | 0.2.0 | 71, 153, 1 | 22, 15, 15 | 61, 58, 52 |
+| Write transactions | Native | 38, 0, 0; 11, 0, 13 | 215, 123, 107; 135, 120, 168 | 167, 124, 115; 139, 120, 156 |
+| | JVM | 226, 34, 0; 23, 0, 7 | 406, 385, 97; 153, 124, 101 | 195, 239, 112; 173, 119, 114 |
+| | 0.2.0 | 1, 5, 0 | 97, 96, 132 | 137, 129, 129 |
+| `SET` of 1 KiB | Native | 5, 0, 0; 5, 0, 29 | 75, 74, 79; 90, 97, 106 | 59, 57, 56; 68, 58, 73 |
+| | JVM | 275, 20, 1; 18, 0, 31 | 111, 197, 91; 113, 96, 113 | 73, 154, 61; 81, 59, 69 |
+| | 0.2.0 | 1, 1, 0 | 322, 72, 73 | 66, 60, 53 |
+| | SOFAJRaft | 8, 15, 1; 40, 0, 39 | 500, 1589, 782; 173, 253, 272 | 73, 200, 74; 85, 72, 87 |
+
+With `REJOINDB_RUNTIME=jvm`, one client's write p50 was 5.1, 1.6 and 1.5 ms, and its p99 16, 6.7 and 5.3, with 55, 1 and 0 s of steal time.
+
+At b11150e3, the comparison with SOFAJRaft was:
+
+| | Native | With `REJOINDB_RUNTIME=jvm` | SOFAJRaft |
+| --- | --- | --- | --- |
+| Thousand writes/s | 112, 111, 118 | 149, 168, 155 | 57, 71, 67 |
+| Ratio | 2.0, 1.6, 1.8 | 2.6, 2.4, 2.3 | |
+| Write p99, ms | 75, 71, 74 | 67, 67, 84 | 217, 196, 215 |
+
+### A catch-up over a slow link
+
+One group on tmpfs takes 8 MiB/s of writes, half of the returning member's link. That is an open loop, and lighter than the [closed loop](catch-up.md#commits-do-not-wait-for-a-learner) above the link's rate, which was not repeated.
+Two members have the slow link, so that the one which returns has it whoever leads. The steady figure covers only the 2 s before its start.
+
+```sh
+./rejoindb bench --scenario catch-up --backlog-size 25MiB --workload key-value --value-size 32KiB --writes-per-second 250 \
+  --reads-per-second 625 --warm-up 3s --peer-bandwidths 16MiB,16MiB,4GiB,4GiB,4GiB,4GiB --directory /dev/shm
+```
+
+| | Runs |
+| --- | --- |
+| Steady write p99, ms | 8.8, 5.0, 3.7 |
+| Write p99 during the catch-up, ms | 10.6, 4.6, 4.3 |
+| Ratio; the target is 2 | 1.2, 0.9, 1.2 |
+| From exec to voter, s | 5.5, 5.4, 5.3 |
+| Steal time, s | 13, 0, 0 |
+
 ## The second native figures
 
 Here, *this build* is commit 134638ea, with native servers and a checkout's launcher. It ran alternately with 0.2.0 (4e782122) on one 32-vCPU AMD EPYC VM. No run had a violation, and requests failed only where a table says so.

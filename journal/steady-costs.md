@@ -84,6 +84,27 @@ network as slow as the site's. **That part was not measured:** the VM's kernel h
 
 Each row is one run, with two clusters of the old rule and one of the new.
 
+## The whole round on 24 groups
+
+6c1150a0 and 8b283357 ran alternately, both native, on a VM whose host was contended in the first two rounds. They differ in more than the pacing: in everything on this page, and in [a faster start](native-restart.md).
+
+```sh
+./rejoindb bench --groups 24 --scenario rolling-restart --warm-up 5s --duration 30s
+./rejoindb bench --groups 24 --warm-up 5s --duration 15s
+```
+
+| | Roll, 6c1150a0 | 8b283357 | Steady, 6c1150a0 | 8b283357 |
+| --- | --- | --- | --- | --- |
+| Steal time, s | 262, 264, 10 | 352, 84, 7 | 100, 17, 1 | 295, 0, 0 |
+| Worst group's write p99, ms | 148, 101, 21 | 124, 47, 21 | 29, 19, 12 | 68, 11, 10 |
+| Write p50, ms | 21, 22, 7.1 | 29, 10, 6.7 | 10, 5.6, 4.1 | 29, 3.3, 3.7 |
+| Read p50, ms | 5.3, 5.4, 1.1 | 8.5, 2.0, 1.1 | 1.6, 1.0, 0.88 | 7.9, 0.82, 0.83 |
+| Read p99, ms | 66, 48, 8.3 | 69, 22, 8.6 | 8.5, 5.9, 2.9 | 32, 2.9, 2.6 |
+| Cores per group | 0.67, 0.66, 0.72 | 0.61, 0.70, 0.71 | 0.68, 0.70, 0.66 | 0.58, 0.60, 0.62 |
+| Restarts | 381, 378, 443 | 394, 463, 488 | | |
+
+Only the third round had like steal time for both. There the roll's latencies are equal with a tenth more restarts, and the steady group takes 7% fewer cores. One pair establishes neither a gain nor a loss from the pacing.
+
 ## Other options
 
 | Option | Result | Verdict |
@@ -102,4 +123,4 @@ Each row is one run, with two clusters of the old rule and one of the new.
 | --- | --- | --- |
 | 0.4 of 0.2.0's cores, about 270 millicores | The protocol's wake-ups. Reads need four of six voters without leases, and each write needs four syncs on threads that may block. | The [C model](async-log-writes.md) without a database or a witness needs 230 to 270. With rounds every 8 ms and on tmpfs, a group still needs about 400. |
 | A lower write p99 with many groups on one disk | A batch and its copy are two device writes, since one write cannot prove its own loss. | Four groups on four vCPUs have a write p50 of 3.5 to 4.4 ms on the shared disk. Five have 1.6 on tmpfs. |
-| Three times SOFAJRaft's top writes | The leader's applier is busy three quarters of the time, and stops for each collection. Its largest part is RocksDB's skip list. All five replicas share the disk. | The JVM, with a parallel collector, is only 8% faster. SOFAJRaft was not run again. |
+| Three times SOFAJRaft's top writes | The leader's applier is busy three quarters of the time, and stops for each collection. Its largest part is RocksDB's skip list. All five replicas share the disk. | The JVM, with a parallel collector, is only 8% faster. [Later runs](figures-one-machine.md#throughput-at-8b283357) had both runtimes level, and a wide range for SOFAJRaft. |
