@@ -11,8 +11,24 @@ Unless they name 0.2.0, the figures predate the [second sync of each log batch](
 
 ## Further runs of 8b283357
 
+The manual's continuous roll was first measured on this commit, which still had the mark of a clean shutdown. It was repeated on 6ececeab, on another VM. There the steady group took 0.60, 0.60 and 0.55 cores, with no run of 0.2.0 beside it.
+The other six runs are [beside the first working version](#against-the-first-working-version) and [beside 6c1150a0](steady-costs.md#the-whole-round-on-24-groups).
+
+| | 8b283357 | 0.2.0 |
+| --- | --- | --- |
+| Worst group's write p99, ms | 22, 33, 43 | 3,146; 3,850; 2,867 |
+| Failed requests | 0, 0, 0 | 1,811; 3,884; 934 |
+| Steal time, s | 34, 122, 221 | 28, 56, 78 |
+| Write p50, ms | 8.0, 11, 13 | 206, 204, 198 |
+| Read p99, ms | 9.1, 16, 20 | 1,548; 1,901; 1,352 |
+| Longest write stall, ms | 48, 72, 100 | 2,493; 2,500; 1,961 |
+| Restarts | 1,012; 982; 961 | 318, 322, 322 |
+| Cores per group, including the starts | 0.73, 0.72, 0.70 | 1.07, 1.06, 1.05 |
+| A replica's anonymous memory, MiB | 22, 22, 22 | 82, 82, 82 |
+| Generator's scheduling lag p99, ms | 1.5, 2.6, 3.3 | 20, 14, 16 |
+
 Each series had a 32-vCPU AMD EPYC VM of its own, in which 64 GiB of memory were written once beforehand, so that the first run would not pay for the host's page faults. No run had a violation, and requests failed only where a table says so.
-Later commits were not measured. One of them, fd68d364, makes a restart read about 12 MiB of its log instead of 5.
+Since fd68d364, a restart reads about 12 MiB of its log instead of 5.
 
 ### Against the first working version
 

@@ -7,20 +7,20 @@ They ran on 8 of the 32 vCPUs of a VM whose load average was 45 to 120, mostly s
 
 | Check | Commits | Result |
 | --- | --- | --- |
-| The README's `cluster up` example, with a restart | 8b283357, 49fb2b46, e0f6424c | Passed |
+| The README's `cluster up` example, with a restart | 8b283357, 49fb2b46, 3575018b | Passed |
 | The archive, with its checkout moved away: that example, and `demo` | The same | Passed |
-| `demo` in the checkout | 8b283357, e0f6424c | Passed: 62 and 64 faults |
-| `bench --groups 4 --scenario rolling-restart-faulty` | 8b283357, e0f6424c | 81 and 76 restarts, no failed request |
+| `demo` in the checkout | 8b283357, 3575018b | Passed: 62 and 64 faults |
+| `bench --groups 4 --scenario rolling-restart-faulty` | 8b283357, 3575018b | 81 and 76 restarts, no failed request |
 | A group on old copies that starts before its observers; two rollbacks beside an empty volume; a group without any log | All three | Passed, and so did their controls |
 | [The audit](#the-audit) | 49fb2b46 | Two clusters passed, and one timed out |
-| | e0f6424c | All passed: 3.4 million requests |
+| | 3575018b | All passed: 3.4 million requests |
 | [Rolling upgrade](#upgrades) from 0.2.0 | 8b283357 | 747,164 operations, no failed request |
-| | e0f6424c | 746,610 operations; the client refused 64 as overload |
+| | 3575018b | 746,610 operations; the client refused 64 as overload |
 | [Data](#upgrades) of 0.1.0, ad7e6fde and 0.2.0 | All three | Equal |
 | Valkey 8.0.1's tests at a gateway | All three | 1,346 passed, 220 do not apply, none failed |
 | 24 unmodified applications and libraries at a gateway with a namespace, such as BullMQ, Sidekiq, Celery, Redisson and Spring | All three | All passed |
-| The 19 of them that support a cluster, and 9 order and migration jobs, without a gateway | e0f6424c | All passed |
-| A checked history of 60 s with swaps, rollbacks, crashes at a sync and moves; long transactions beside leader changes | e0f6424c | Passed |
+| The 19 of them that support a cluster, and 9 order and migration jobs, without a gateway | 3575018b | All passed |
+| A checked history of 60 s with swaps, rollbacks, crashes at a sync and moves; long transactions beside leader changes | 3575018b | Passed |
 | [122 scripts of earlier bugs](#scripts-of-earlier-bugs) | 8b283357; two on 49fb2b46 | 119 passed, 2 show known faults of libraries, 1 is obsolete |
 | [14 scripts of incidents and operations](#incidents) | 8b283357; two runs on 49fb2b46 | 12 passed, 1 passed only on idle CPUs, 1 failed |
 
@@ -37,7 +37,7 @@ With 5 s added to each pair of copies, that happened in two of three clusters.
 | Wait before the further pauses | With slow copies |
 | --- | --- |
 | Each member's `/probes/ready`, as `swap_and_roll_back` did | Failed in 3 of 3: a resumed member does not yet know of its demotion |
-| The leader reports two spare voters | Failed in 1 of 3: a resumed former leader still reported them. The full audit of e0f6424c had this wait. |
+| The leader reports two spare voters | Failed in 1 of 3: a resumed former leader still reported them. The full audit of 3575018b had this wait. |
 | **A write, and then every member that reports spare voters has two** | No such timeout in 11 faults |
 
 In the last of those runs, one recovery did not commit: [a compaction before the core's start was dropped](bugs/compaction-before-core-start-is-dropped.md). That bug of the server is fixed.
