@@ -87,7 +87,7 @@ def swap_and_roll_back(injector):
     snapshots = volumes.take_snapshots(cluster, names[2:4])
     injector.wait_until_two_voters_are_spare()
     cluster.signal_members(lagging_names, signal.SIGSTOP)
-    injector.wait_for_write()
+    injector.wait_for_write(names[0])
     time.sleep(0.5)
     cluster.stop_members(names + injector.list_witnesses())
     cluster.volumes.update(snapshots)

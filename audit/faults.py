@@ -277,7 +277,7 @@ def hide_last_holder(injector):
     snapshots = volumes.take_snapshots(cluster, rolled_back_names)
     injector.wait_until_two_voters_are_spare()
     cluster.signal_members(names[3:], signal.SIGSTOP)
-    injector.wait_for_write()
+    injector.wait_for_write(names[0])
     time.sleep(0.5)
     cluster.stop_members(names + injector.list_witnesses())
     cluster.volumes.update(snapshots)

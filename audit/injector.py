@@ -33,8 +33,11 @@ class Injector:
             self.cluster.start_members([name])
             time.sleep(self.random.uniform(0, 0.2))
 
-    def wait_for_write(self):
+    def wait_for_write(self, first_name=None):
+        """Sends the first attempt to `first_name`, so that no paused member delays it."""
         client = Client(self.cluster, self.history)
+        if first_name is not None:
+            client.port = self.cluster.ports[first_name]
         key, element = keys.choose_key("list"), workloads.create_element()
         client.retry_command("RJ.ONCE", key, element, "APPEND", key, element)
         client.close()

@@ -396,3 +396,5 @@ Every variant had the same verdict, event count, simulated time and last random 
 | The same, from 46,000,000, `--profile CONTROLLER` | 1,987 | 0 |
 | Commit 652f5088, seeds from 48,000,000 | 3,196 | 0 |
 | The same, from 44,100,000, in those eight profiles | 2,793 | 0 |
+| Commit 8b283357, seeds from 51,000,000 | 131,328 | 2: a [gap of the checker](#a-clock-error-that-outlasted-its-leader) and a [needless wait](#a-former-voter-without-a-history), since fixed |
+| **Commit 49fb2b46**, seeds from 54,000,000 and 55,000,000 | **1,078,576** | 0 |
