@@ -652,3 +652,9 @@ A second reader compared both rows with the diff. The first is weaker only about
 
 Since 20d48cdc, `hide_last_holder` and `swap_and_roll_back` wait for two spare voters before they pause two members, because a slow copy can cost a third its vote.
 A second reader found both as strict: the wait only establishes the fault's precondition, and no check or timeout has changed.
+
+## The audit's write beside paused members
+
+In `swap_and_roll_back` and `hide_last_holder`, the write's first attempt goes to the leader, [so that no paused member becomes `ABSENT`](release-checks.md#the-audit).
+A second reader found the group's wait required, and no assertion weakened. The two faults no longer reach an `ABSENT` member by accident; the simulator's `DONATE_VOTER_BESIDE_ABSENT_MEMBER` has that case.
+That reader also found no harm in the events that `CoreDriver` defers, by reading.

@@ -36,6 +36,24 @@ A replica has fewer threads since e721d315. One run of 20 groups at 6c1150a0 sam
 The script's check of the thread ids uses the peak, 81 for a group, because [sizing by the mean](dense-site.md#threads) has failed before. 400 groups need 32,400 ids, and this VM uses about 500 by itself,
 so the check admits at most 398.
 
+**390 groups** ran on 6ececeab, with 1,958 processes on an otherwise idle AMD EPYC VM with 32 vCPUs, once on its one disk and once on tmpfs. Neither run had a violation.
+
+| | On the disk | On tmpfs |
+| --- | --- | --- |
+| Start and `init`, s | 24 | 20 |
+| A replica at that load | 5 millicores, 20 MiB, 13 threads | The same |
+| Steady write p99, ms | 35 | 4.4 |
+| After the cold restart, the median and the last group wrote again, s | 14; 21 | 15; 16 |
+| Groups with one, two and more terms in it | 162, 175, 53 | 333, 49, 8 |
+| Roll: duration, s | 130 | 102 |
+| From a start to ready: median and last, s | 12; 82 | 0.3; 1.9 |
+| Write p99 of all groups and of the worst, ms | Infinite | 43; 457 |
+| Failed requests | **50,556** | 0 |
+| `STORAGE_STALLED` events in the whole run | 16,917 | 0 |
+
+On the disk, the first round of the roll passed. From the second on, starts queued behind the disk, volumes stalled, and elections added syncs of their own. It did not recover before the load ended, and all groups were healthy afterwards.
+Which of a start's reads and syncs filled the disk was not measured. The 300 groups above had passed on another VM, so this does not show whether the build or the size is the cause.
+
 ## The first slice
 
 Commit a2d63a79, on VMs whose hosts were contended. The median server lost 9 to 13% of its CPU time to steal, and the worst 41 to 62%.

@@ -25,7 +25,7 @@ They ran on 8 of the 32 vCPUs of a VM whose load average was 45 to 120, mostly s
 | [14 scripts of incidents and operations](#incidents) | 8b283357; two runs on 49fb2b46 | 12 passed, 1 passed only on idle CPUs, 1 failed |
 
 On the last code, 6ececeab, the README's example, `demo` (69 faults), the faulty roll (78 restarts), the three recoveries, the 24 and 28 applications and the rolling upgrade (345,978 operations, no failed request) passed again.
-So did the archive and another rolling upgrade, on a commit that differs from it only in the journal. The other checks were not repeated there.
+So did the archive and another rolling upgrade, on a commit that differs from it only in the journal. The data of the three releases and Valkey's tests passed there too, with the same counts. The scripts of earlier bugs and incidents were not repeated.
 
 Not run: the stress tests of connection limits and overload, and their history with forced recoveries.
 
@@ -41,6 +41,13 @@ With 5 s added to each pair of copies, that happened in two of three clusters.
 | **A write, and then every member that reports spare voters has two** | No such timeout in 11 faults |
 
 In the last of those runs, one recovery did not commit: [a compaction before the core's start was dropped](bugs/compaction-before-core-start-is-dropped.md). That bug of the server is fixed.
+
+**On 6ececeab,** two clusters passed, and the third timed out in `swap_and_roll_back`, without a violation. The audit's write went to the paused member twice, and each attempt took its timeout of 2 s, so that member became `ABSENT`.
+The group then had four voters, two of them on swapped volumes, and waited. That is required: after a recovery without those two, a rollback of the other two voters would lose its writes within the fault bound.
+The write now goes to the leader first.
+
+With that change and the same seed, the clusters without a witness and with an untrusted one passed. The third, which had passed before, timed out in `overload_leader` without 1,000 refusals as overload in 90 s; its history was not checked.
+Its group had a leader throughout, and why it refused too few was not examined. So each cluster has passed on that code, but not all three in one run.
 
 ## Upgrades
 

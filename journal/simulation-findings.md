@@ -358,6 +358,18 @@ In seed 51124449 of 8b283357, a forced recovery named an empty member as a voter
 That is a defect of the core, without a wrong answer: [such a volume matched](#ten-million-seeds) only while its seat voted, although a demotion adds nothing that it could have lost.
 It now matches by the generation with which it last voted, like any other volume. A learner that has never voted still does not match without a history. The script is `RECOVER_WITH_FORMER_VOTER_WITHOUT_HISTORY`.
 
+## Open seeds
+
+The default mix does not include the eight profiles that only `--profile` selects. A short run of those on 6ececeab had three failures. None is fixed.
+
+| Seed and profile | Cause |
+| --- | --- |
+| 56301863, `CHANNELS` | **A defect: a subscriber missed a message.** A reader asks a slot's new owner for the messages of the last 1.2 s. That leader's monotonic clock had just jumped by 1.4 s, so `MessageLog` took a message of 0.1 s for an older one. Starting at the entry that imported the slot would need no clock, but the leader does not know which imports concern the reader. |
+| 56600390, `BLOCKING` | By its trace, a gap of the checker. A leader with slow syncs handed over while the check of the waiters' order ran, and a new leader orders them as they return. |
+| 56600436, `BLOCKING` | Not diagnosed. A waiter was not served within the checker's 400 ms. |
+
+The first and the last are expected failures in `OpenSeedsTest`.
+
 ## The cost of a seed
 
 A profile of the default mix is flat: the largest own method takes 3%, and the production cores take 38% in all. So no change gives a factor.
@@ -398,3 +410,4 @@ Every variant had the same verdict, event count, simulated time and last random 
 | The same, from 44,100,000, in those eight profiles | 2,793 | 0 |
 | Commit 8b283357, seeds from 51,000,000 | 131,328 | 2: a [gap of the checker](#a-clock-error-that-outlasted-its-leader) and a [needless wait](#a-former-voter-without-a-history), since fixed |
 | **Commit 49fb2b46**, seeds from 54,000,000 and 55,000,000 | **1,078,576** | 0 |
+| Commit 6ececeab, seeds from 56,100,000, for 45 s in each of the eight other profiles | 10,306 | 3, [open](#open-seeds) |

@@ -1,0 +1,32 @@
+package io.rejoindb.simulation.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Trace;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Seeds that show open bugs. A change of the simulated code can make one pass without a fix. */
+class OpenSeedsTest {
+  @Test
+  @ExpectedToFail(
+      value = "the new owner's leader dates its messages by a monotonic clock that has jumped",
+      withExceptions = AssertionError.class)
+  void subscriberMissesNoMessageIfAClockJumpsInASlotMove() {
+    assertSeedPasses(56301863, RunProfile.CHANNELS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a blocked client is served over 400 ms late, for an unknown cause",
+      withExceptions = AssertionError.class)
+  void blockedClientIsServedPromptly() {
+    assertSeedPasses(56600436, RunProfile.BLOCKING);
+  }
+
+  private static void assertSeedPasses(long seed, RunProfile profile) {
+    assertThat(SeededRun.run(seed, profile, Trace.Output.NONE, Checkers.Scope.ALL).failure())
+        .isNull();
+  }
+}
