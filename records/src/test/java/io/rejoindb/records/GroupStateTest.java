@@ -31,9 +31,9 @@ class GroupStateTest {
   @Test
   void firstLeaderRaisesTheFormatAndRecordsItsSettingsWithoutARequest() throws IOException {
     try (TestReplica leader = openReplica("leader", 1).startServing()) {
-      TestReplica.waitUntil(() -> leader.service.findGroupState().settings() != null);
-      assertThat(leader.service.findGroupState())
-          .isEqualTo(new GroupState(GroupFormat.EARLIEST_WRITTEN, createSettings(1)));
+      // The settings and the format become visible one after the other.
+      GroupState expected = new GroupState(GroupFormat.EARLIEST_WRITTEN, createSettings(1));
+      TestReplica.waitUntil(() -> expected.equals(leader.service.findGroupState()));
 
       leader.connect().call("SET a " + LARGE_VALUE);
       assertThat(leader.countRows(RowFamily.CHUNK)).isEqualTo(2);
