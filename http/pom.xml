@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.rejoindb</groupId>
     <artifactId>rejoindb-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>rejoindb-http</artifactId>

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Changes the replicated format and settings of every group. Each operation is idempotent. */
 public final class GroupUpdater {
@@ -60,21 +61,15 @@ public final class GroupUpdater {
   }
 
   /**
-   * Gives {@code recoveredGroups}, whose logs may be from before the last upgrade, the latest
-   * format, unless another group has an earlier one. A ballot needs that format.
+   * Gives {@code recoveredGroups}, whose logs may be from before the last upgrade, the lowest
+   * format of the other groups, so that a recovery finalizes no upgrade. A ballot needs format 6.
    */
   static void raiseRecoveredGroups(
       AdminClient client, List<GroupId> recoveredGroups, Poller poller) {
-    List<GroupId> otherGroups =
-        client.getConfig().getLayout().getGroups().stream()
-            .filter(group -> !recoveredGroups.contains(group))
-            .toList();
-    boolean isUpgrading =
-        client.observeGroups(otherGroups).stream()
+    List<GroupView> otherViews =
+        observeOtherGroups(client, recoveredGroups).stream()
             .filter(view -> !view.getOwnership().needsConfirmation())
-            .flatMap(view -> view.findLeader().stream())
-            .flatMap(leader -> leader.observation().findConfiguration().stream())
-            .anyMatch(configuration -> !GroupFormat.LATEST.equals(configuration.activeFormat()));
+            .toList();
     List<GroupId> unconfirmedGroups =
         recoveredGroups.stream()
             .filter(group ->
@@ -84,29 +79,47 @@ public final class GroupUpdater {
                     .map(SlotOwnership::needsConfirmation)
                     .orElse(true))
             .toList();
-    if (!isUpgrading) {
-      new GroupUpdater(client, Mode.INITIALIZE).updateGroups(unconfirmedGroups, poller);
+    GroupFormat format =
+        streamActiveFormats(otherViews.stream().flatMap(view -> view.findLeader().stream()))
+            .reduce(GroupFormat::min)
+            .or(() ->
+                streamActiveFormats(streamResponders(client.observeGroups(recoveredGroups)))
+                    .filter(activeFormat -> activeFormat.isAtLeast(GroupFormat.V6))
+                    .reduce(GroupFormat::max))
+            .orElse(GroupFormat.LATEST);
+    if (format.isAtLeast(GroupFormat.V6)) {
+      new GroupUpdater(client, Mode.INITIALIZE, format.min(GroupFormat.LATEST))
+          .updateGroups(unconfirmedGroups, poller);
     }
   }
 
-  /**
-   * Until another group has the latest format, {@code newGroups} get that of the previous release,
-   * so that a downgrade remains possible.
-   */
+  /** Added groups get the highest format of the others, so that a downgrade remains possible. */
   private static GroupFormat selectInitialFormat(AdminClient client, List<GroupId> newGroups) {
     ClusterLayout layout = client.getConfig().getLayout();
     if (layout.getBatches().getFirst().getGroups().containsAll(newGroups)) {
       return GroupFormat.LATEST;
     }
-    boolean isFinalized =
-        client
-            .observeGroups(
-                layout.getGroups().stream().filter(group -> !newGroups.contains(group)).toList())
-            .stream()
-            .flatMap(view -> view.getResponders().stream())
-            .flatMap(responder -> responder.observation().findConfiguration().stream())
-            .anyMatch(configuration -> GroupFormat.LATEST.equals(configuration.activeFormat()));
-    return isFinalized ? GroupFormat.LATEST : GroupFormat.EARLIEST_WRITTEN;
+    return streamActiveFormats(streamResponders(observeOtherGroups(client, newGroups)))
+        .reduce(GroupFormat.EARLIEST_WRITTEN, GroupFormat::max)
+        .min(GroupFormat.LATEST);
+  }
+
+  private static List<GroupView> observeOtherGroups(AdminClient client, List<GroupId> groups) {
+    return client.observeGroups(
+        client.getConfig().getLayout().getGroups().stream()
+            .filter(group -> !groups.contains(group))
+            .toList());
+  }
+
+  private static Stream<GroupView.Responder> streamResponders(List<GroupView> views) {
+    return views.stream().flatMap(view -> view.getResponders().stream());
+  }
+
+  private static Stream<GroupFormat> streamActiveFormats(Stream<GroupView.Responder> responders) {
+    return responders
+        .flatMap(responder -> responder.observation().findConfiguration().stream())
+        .map(
+            configuration -> requireNonNullElse(configuration.activeFormat(), GroupFormat.INITIAL));
   }
 
   /**
@@ -168,9 +181,11 @@ public final class GroupUpdater {
                   view, leader, format.max(GroupFormat.EARLIEST_WRITTEN), tokenWindowMillis));
     }
     if (mode == Mode.INITIALIZE) {
-      boolean hasOutdatedProcess =
-          view.getResponders().stream().anyMatch(process -> isOutdated(process.observation()));
-      GroupFormat initialFormat = hasOutdatedProcess ? GroupFormat.EARLIEST_WRITTEN : targetFormat;
+      GroupFormat initialFormat =
+          view.getResponders().stream()
+              .map(process -> process.observation().findSupportedFormat().orElseThrow())
+              .reduce(targetFormat, GroupFormat::min)
+              .max(GroupFormat.EARLIEST_WRITTEN);
       return format.isAtLeast(initialFormat)
           ? Optional.empty()
           : Optional.of(sendUpdate(view, leader, initialFormat, currentWindowMillis));

@@ -8,10 +8,12 @@ public enum PeerProtocol {
   /** Release 0.2.0. */
   V3,
   /** Release 0.3.0. */
-  V4;
+  V4,
+  /** Release 0.4.0. */
+  V5;
 
   public static final PeerProtocol EARLIEST = V3;
-  public static final PeerProtocol LATEST = V4;
+  public static final PeerProtocol LATEST = V5;
 
   private static final int EARLIEST_NUMBER = 3;
   private static final PeerProtocol[] VERSIONS = values();

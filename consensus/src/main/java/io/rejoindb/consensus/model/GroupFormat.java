@@ -24,11 +24,14 @@ public record GroupFormat(int number) {
   /** The entries and rows that release 0.3.0 adds. docs/upgrade.md lists them. */
   public static final GroupFormat V6 = new GroupFormat(6);
 
+  /** The entries and rows that release 0.4.0 adds. docs/upgrade.md lists them. */
+  public static final GroupFormat V7 = new GroupFormat(7);
+
   /** A leader raises a group of an earlier format to this one with its first entry. */
   public static final GroupFormat EARLIEST_WRITTEN = ENTRY_MARKS;
 
   /** The highest format that this build supports. It reads all lower ones too. */
-  public static final GroupFormat LATEST = V6;
+  public static final GroupFormat LATEST = V7;
 
   /** Returns whether this build supports the format with {@code number}. */
   public static boolean isSupported(int number) {
@@ -41,6 +44,10 @@ public record GroupFormat(int number) {
 
   public GroupFormat max(GroupFormat other) {
     return isAtLeast(other) ? this : other;
+  }
+
+  public GroupFormat min(GroupFormat other) {
+    return isAtLeast(other) ? other : this;
   }
 
   @Override
