@@ -59,8 +59,9 @@ public final class RequestPlanner {
     }
     if (slot != CommandSpec.CROSS_SLOT) {
       SlotCommand.Kind kind = SlotCommand.Kind.selectBatchable(spec.isWrite());
-      return new SlotRequest(
-          selectSlot(slot, command), kind, command.words(), command.replyMapper());
+      ClientRequest request =
+          new SlotRequest(selectSlot(slot, command), kind, command.words(), command.replyMapper());
+      return isKeyless(command, slot) ? request.markBarrier() : request;
     }
     if (spec.getDistribution() == Distribution.SINGLE_SLOT) {
       throw createCrossSlotError();
@@ -102,8 +103,10 @@ public final class RequestPlanner {
     List<KeyedCommand> commands =
         invocations.stream().map(each -> rewriteCommand(each.spec(), each.words())).toList();
     int slot = watched.getSlot();
+    boolean isKeyless = slot == CommandSpec.NO_SLOT;
     for (KeyedCommand command : commands) {
       int commandSlot = command.computeSlot();
+      isKeyless &= isKeyless(command, commandSlot);
       if (commandSlot == CommandSpec.NO_SLOT) {
         continue;
       }
@@ -113,10 +116,18 @@ public final class RequestPlanner {
       }
       slot = commandSlot;
     }
-    return slot == CommandSpec.NO_SLOT && commands.isEmpty()
-        ? null
-        : new ExecRequest(
+    if (slot == CommandSpec.NO_SLOT && commands.isEmpty()) {
+      return null;
+    }
+    ClientRequest request =
+        new ExecRequest(
             selectSlot(slot, commands.isEmpty() ? null : commands.getFirst()), commands, watched);
+    return isKeyless ? request.markBarrier() : request;
+  }
+
+  /** A channel is no key, even if it gives {@code command} its {@code slot}. */
+  private static boolean isKeyless(KeyedCommand command, int slot) {
+    return slot == CommandSpec.NO_SLOT || command.spec().hasFlag(CommandFlag.PUBLISHES);
   }
 
   /** Any group can run a script without keys. A message stays in order in its channel's slot. */

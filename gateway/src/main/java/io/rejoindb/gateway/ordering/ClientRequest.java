@@ -23,6 +23,9 @@ public abstract class ClientRequest {
   /** A slot, {@link #SEVERAL_SLOTS} or {@link #EXCLUSIVE}. */
   final int scope;
 
+  /** See {@link #markBarrier}. */
+  boolean isBarrier;
+
   // Written by the Sequencer.
   @Nullable Sequencer sequencer;
   @Nullable Upstream upstream;
@@ -33,6 +36,16 @@ public abstract class ClientRequest {
 
   protected ClientRequest(int scope) {
     this.scope = scope;
+    isBarrier = scope == EXCLUSIVE;
+  }
+
+  /**
+   * Orders this request with all others of its connection, and returns it. Only requests on its own
+   * slot run beside it, because their queue keeps that order.
+   */
+  public final ClientRequest markBarrier() {
+    isBarrier = true;
+    return this;
   }
 
   /** Returns whether the request may change records. */

@@ -109,6 +109,10 @@ public final class Sequencer {
   /** The scope of the request that has started last. */
   private int runningScope;
 
+  // These describe the requests that have started since none was running.
+  private boolean hasStartedBarrier;
+  private boolean hasStartedSeveralScopes;
+
   private int callCount;
   private int callLimit = INITIAL_CALL_LIMIT;
   private long heldReplyBytes;
@@ -223,8 +227,7 @@ public final class Sequencer {
     }
     request.reply = reply;
     runningCount--;
-    boolean stopsAllSlots =
-        request.scope == ClientRequest.EXCLUSIVE || options.order == CommandOrder.CONNECTION;
+    boolean stopsAllSlots = request.isBarrier || options.order == CommandOrder.CONNECTION;
     if (stopsAllSlots && Failures.isFailure(reply) && request.isWrite()) {
       firstStoppedNumber = Math.min(firstStoppedNumber, request.sequenceNumber + 1);
     }
@@ -263,11 +266,12 @@ public final class Sequencer {
   private void startRequests() {
     while (!unstarted.isEmpty() && canStart(unstarted.element())) {
       ClientRequest request = unstarted.remove();
+      hasStartedBarrier = request.isBarrier || (runningCount > 0 && hasStartedBarrier);
+      hasStartedSeveralScopes =
+          runningCount > 0 && (hasStartedSeveralScopes || request.scope != runningScope);
       runningCount++;
       runningScope = request.scope;
-      if (request.scope == ClientRequest.EXCLUSIVE
-          && request.isWrite()
-          && followsStoppedWrite(request)) {
+      if (request.isBarrier && request.isWrite() && followsStoppedWrite(request)) {
         completeRequest(request, STOPPED_WRITE);
       } else {
         request.start();
@@ -289,8 +293,10 @@ public final class Sequencer {
         || request.isAwaitingEarlierReply()) {
       return false;
     }
-    return options.order == CommandOrder.SLOT
-        || (request.scope == runningScope && request.scope != ClientRequest.SEVERAL_SLOTS);
+    return (options.order == CommandOrder.SLOT && !request.isBarrier && !hasStartedBarrier)
+        || (request.scope == runningScope
+            && request.scope != ClientRequest.SEVERAL_SLOTS
+            && !hasStartedSeveralScopes);
   }
 
   /** Returns whether it has refused a command, which may have completed a request. */

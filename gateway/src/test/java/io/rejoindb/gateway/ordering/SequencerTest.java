@@ -3,7 +3,9 @@ package io.rejoindb.gateway.ordering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.gateway.command.RequestPlanner;
 import io.rejoindb.lua.runtime.Call;
 import io.rejoindb.platform.concurrent.TaskLoop;
@@ -26,6 +28,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted replies to the calls of one connection. The simulator has the random cases. */
 class SequencerTest {
@@ -70,6 +74,32 @@ class SequencerTest {
 
     assertThat(listCalls()).containsExactly("GET a");
     assertThat(replies.getLast().toString()).contains("NOTAPPLIED an earlier write");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PUBLISH c m", "SPUBLISH c m", "EVAL return 0", "MULTI PUBLISH c m"})
+  void keylessWriteRunsAloneAndIsRefusedBehindAFailedWrite(String keylessWrite) {
+    sendPipeline("INCR a", "INCR c", keylessWrite, "INCR b", keylessWrite);
+    assertThat(listCalls()).containsExactly("INCR a", "INCR c");
+    answerCall("INCR c", ONE);
+    assertThat(listCalls()).containsExactly("INCR a");
+    answerCall("INCR a", ONE);
+    assertThat(listCalls()).singleElement().asString().doesNotContain("INCR");
+    answerCall(listCalls().iterator().next(), ONE);
+    assertThat(listCalls()).containsExactly("INCR b");
+    answerCall("INCR b", TIMED_OUT);
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies.getLast().toString()).contains("NOTAPPLIED an earlier write");
+  }
+
+  @Test
+  void messagesOfOneChannelShareABatchWhoseFailureStopsAllLaterWrites() {
+    sendPipeline("PUBLISH c 1", "PUBLISH c 2", "INCR a");
+    answerCall("RJ.BATCH DO 3 PUBLISH c 1 DO 3 PUBLISH c 2", TIMED_OUT);
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies).hasSize(3).allMatch(Failures::isFailure);
   }
 
   @Test
@@ -214,14 +244,18 @@ class SequencerTest {
         new Sequencer.Options(order, MAX_HELD_BYTES, MAX_REPLY_BYTES, TIMEOUT_NANOS));
   }
 
+  /** A command with the prefix {@code MULTI} is a transaction of its own. */
   private void sendPipeline(String... commands) {
     for (String command : commands) {
       byte[][] words =
-          Stream.of(command.split(" ", -1))
+          Stream.of(command.replaceFirst("^MULTI ", "").split(" ", -1))
               .map(word -> word.getBytes(UTF_8))
               .toArray(byte[][]::new);
+      CommandSpec spec = Objects.requireNonNull(CommandSpecs.find(words[0]));
       sequencer.addRequest(
-          planner.planCommand(Objects.requireNonNull(CommandSpecs.find(words[0])), words),
+          command.startsWith("MULTI ")
+              ? planner.planTransaction(List.of(new Invocation(spec, words)))
+              : planner.planCommand(spec, words),
           environment,
           replies::add);
     }
@@ -255,7 +289,9 @@ class SequencerTest {
               .map(word -> new String(word, UTF_8))
               .collect(Collectors.joining(" "))
               .replaceFirst("^(RJ.BATCH\\w*) \\d+", "$1");
-      assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
+      if (!call.startsWith("EVAL")) {
+        assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
+      }
       return startCall(call, kind.isWrite(), callback);
     }
 
