@@ -72,9 +72,7 @@ class OnceTest extends ServingFixture {
         IntStream.range(0, 3).mapToObj(n -> createRequest(createToken(true, n), "GET a")).toList();
     Reply replies =
         TestConnection.getReply(client.send(List.of(Request.exec(reads, null))).getFirst());
-    assertThat(TestConnection.getElements(replies))
-        .map(reply -> reply instanceof Reply.SimpleError)
-        .containsExactly(false, false, true);
+    assertThat(TestConnection.format(replies)).startsWith("ERR the request writes more than");
   }
 
   @Test

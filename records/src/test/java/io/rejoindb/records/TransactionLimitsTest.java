@@ -133,21 +133,18 @@ class TransactionLimitsTest {
     List<String> round =
         List.of("SETRANGE {t}a " + (valueBytes - 1) + " x", "GET {t}a", "GETDEL {t}a");
 
-    List<Reply> replies =
-        runTransaction(
-            Collections.nCopies(roundCount, round).stream().flatMap(List::stream).toList());
-
-    assertThat(replies.getLast()).isInstanceOf(Reply.SimpleError.class);
+    assertThat(
+            getTransactionError(
+                Collections.nCopies(roundCount, round).stream().flatMap(List::stream).toList()))
+        .startsWith("ERR the request reads more than");
   }
 
   @Test
   void valuesThatFailedCommandsHaveLoadedCountAsRead() {
     replica.call("SETRANGE {t}a " + ((7 << 20) - 1) + " x");
 
-    List<Reply> replies = runTransaction(Collections.nCopies(40, "INCR {t}a"));
-
-    assertThat(TestConnection.format(replies.getFirst())).contains("not an integer");
-    assertThat(TestConnection.format(replies.getLast())).doesNotContain("not an integer");
+    assertThat(getTransactionError(Collections.nCopies(40, "INCR {t}a")))
+        .startsWith("ERR the request reads more than");
   }
 
   @Test
@@ -156,7 +153,8 @@ class TransactionLimitsTest {
     replica.call("COPY {t}a {t}b");
     String once = "RJ.ONCE {t} token GETDEL {t}b";
     String firstReply = replica.call(once);
-    List<String> commands = new ArrayList<>(Collections.nCopies(40, "INCR {t}a"));
+    // One more value of 7 MiB would exceed the limit of 256 MiB.
+    List<String> commands = new ArrayList<>(Collections.nCopies(36, "INCR {t}a"));
     commands.add(once);
 
     String retryReply = TestConnection.format(runTransaction(commands).getLast());
@@ -255,6 +253,10 @@ class TransactionLimitsTest {
     assertThat(connection.getReplies()).isEmpty();
     replica.releaseAll();
     assertThat(replica.call("GET {t}c")).isEqualTo("1");
+  }
+
+  private String getTransactionError(List<String> commands) {
+    return startTransaction(commands).getReplies().getFirst();
   }
 
   private void assertNoErrors(List<String> commands) {

@@ -34,7 +34,7 @@ public record Script(Prototype code, boolean hasShebang, boolean hasNoWrites) {
   /** Throws a {@link CommandException} for an invalid {@code source}. */
   public static Script compile(byte[] source) {
     if (source.length > MAX_SOURCE_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the script has %d bytes; the limit is %d"
               .formatted(source.length, MAX_SOURCE_BYTES));
     }

@@ -204,7 +204,7 @@ public final class CommandSpec {
     return name;
   }
 
-  void checkWords(byte[][] words) {
+  public void checkWords(byte[][] words) {
     if (!isSupported()) {
       throw new CommandException(
           "ERR unsupported command '%s': %s are out of scope".formatted(name, group));

@@ -90,7 +90,7 @@ public record Arguments(String commandName, byte[][] words) {
 
   public static void checkKeyLength(byte[] key) {
     if (key.length > MAX_KEY_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR key of %d bytes exceeds the limit of %d bytes".formatted(key.length, MAX_KEY_BYTES));
     }
   }

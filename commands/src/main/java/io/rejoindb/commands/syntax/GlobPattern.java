@@ -11,7 +11,7 @@ public record GlobPattern(byte[] pattern) {
 
   public GlobPattern {
     if (pattern.length > Arguments.MAX_KEY_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR pattern exceeds the limit of " + Arguments.MAX_KEY_BYTES + " bytes");
     }
   }

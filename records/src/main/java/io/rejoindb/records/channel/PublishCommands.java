@@ -29,17 +29,17 @@ public final class PublishCommands {
   /** Only the process of the client's connection can count subscribers. */
   private static Reply executePublish(KeyspaceWriter keyspace, Arguments arguments) {
     if (!keyspace.getFormat().isAtLeast(GroupFormat.V6)) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR publishing needs group format 6; run 'rejoindb finalize-upgrade' once all replicas are upgraded");
     }
     if (keyspace.getOwnership().assignments().stream().noneMatch(SlotAssignment::isOwned)) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR this group owns no slot, so no subscriber reads it; publish at a gateway or at a group with slots");
     }
     ChannelMessage message = ChannelMessage.ofCommand(arguments.commandName(), arguments.words());
     Arguments.checkKeyLength(message.channel());
     if (message.payload().length > ChannelMessage.MAX_PAYLOAD_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the message has %d bytes; the limit is %d"
               .formatted(message.payload().length, ChannelMessage.MAX_PAYLOAD_BYTES));
     }

@@ -7,6 +7,7 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.records.handler.CommandHandlers;
+import io.rejoindb.records.handler.TransactionRunner;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.WatchStamps;
@@ -26,8 +27,6 @@ final class BatchCommands {
 
   /** It also ends after reading or writing this much, so that each command has its own limits. */
   private static final int MAX_DATA_BYTES = 512 << 10;
-
-  private static final String DEFERRAL_MESSAGE = "NOTAPPLIED the reply is too large for this batch";
 
   private final CommandHandlers handlers;
 
@@ -49,7 +48,14 @@ final class BatchCommands {
     checkReadsOnly(steps, arguments);
     List<Reply> replies = new ArrayList<>(steps.size());
     for (Invocation step : steps) {
-      replies.add(executeStep(keyspace, step));
+      try {
+        replies.add(executeCommand(keyspace, step));
+      } catch (CommandException failure) {
+        if (mustEndBatch(failure, replies.isEmpty())) {
+          break;
+        }
+        replies.add(failure.toReply());
+      }
       if (keyspace.getReadBytes() >= MAX_DATA_BYTES) {
         break;
       }
@@ -77,29 +83,38 @@ final class BatchCommands {
   }
 
   /**
-   * Returns null if {@code step} had no effect and must start the next batch: a later write may not
-   * pass its refusal, and a reply that the token cannot store must fail no other command.
+   * Returns null if {@code step} had no effect and must start the next batch. A reply that the
+   * token cannot store must fail no other command.
    */
   private @Nullable Reply tryExecuteInBatch(
       KeyspaceWriter keyspace, Invocation step, boolean isFirst) {
     keyspace.beginTransaction();
     try {
       return keyspace.runAtomically(() -> {
-        Reply reply = handlers.getCommand(step.spec()).execute(keyspace, step.words());
-        if (!isFirst && ReplySizes.estimateHeapBytes(reply) >= MAX_REPLY_BYTES) {
-          throw new CommandException(DEFERRAL_MESSAGE);
+        if (isFirst) {
+          return executeCommand(keyspace, step);
+        }
+        Reply reply = keyspace.runNested(() -> executeCommand(keyspace, step));
+        if (ReplySizes.estimateHeapBytes(reply) >= MAX_REPLY_BYTES) {
+          throw CommandException.ofRefusal("the reply is too large for this batch");
         }
         return reply;
       });
     } catch (CommandException failure) {
-      if (!TokenRunner.isRefusal(failure)) {
-        return failure.toReply();
-      }
-      if (isFirst) {
-        throw failure;
-      }
-      return null;
+      return mustEndBatch(failure, isFirst) ? null : failure.toReply();
     }
+  }
+
+  /**
+   * Returns whether the batch ends before the command with {@code failure}: no later command may
+   * pass a refusal, and earlier ones may have used up a limit. Throws the refusal of the first
+   * command.
+   */
+  private static boolean mustEndBatch(CommandException failure, boolean isFirst) {
+    if (isFirst && failure.getKind() == CommandException.Kind.REFUSAL) {
+      throw failure;
+    }
+    return !isFirst && failure.endsRequest();
   }
 
   private Reply executeExec(KeyspaceReader keyspace, Arguments arguments, boolean isReadOnly) {
@@ -112,7 +127,8 @@ final class BatchCommands {
         return Reply.NULL_ARRAY;
       }
     }
-    return Reply.array(clauses.steps().stream().map(step -> executeStep(keyspace, step)).toList());
+    return TransactionRunner.runCommands(
+        keyspace, clauses.steps(), step -> executeCommand(keyspace, step));
   }
 
   private static Reply executeWatch(KeyspaceReader keyspace, Arguments arguments) {
@@ -123,12 +139,8 @@ final class BatchCommands {
             .toList());
   }
 
-  private Reply executeStep(KeyspaceReader keyspace, Invocation step) {
-    try {
-      return handlers.getCommand(step.spec()).execute(keyspace, step.words());
-    } catch (CommandException failure) {
-      return failure.toReply();
-    }
+  private Reply executeCommand(KeyspaceReader keyspace, Invocation step) {
+    return handlers.getCommand(step.spec()).execute(keyspace, step.words());
   }
 
   /** Lets {@code RJ.TXN} pass in its variant that refuses writes. */

@@ -15,7 +15,8 @@ final class TokenRunner {
 
   /**
    * Returns the stored reply of {@code token}, or else runs {@code write} and stores its reply,
-   * also an error. A refusal leaves the token unused.
+   * also an error. A refusal leaves the token unused, and so does a limit that ends an enclosing
+   * transaction.
    *
    * @param slot the slot with which the token moves to another group
    * @param fingerprint a checksum of the arguments of {@code write}
@@ -44,17 +45,12 @@ final class TokenRunner {
     try {
       return keyspace.runAtomically(() -> storeReply.apply(keyspace.runWithoutStreaming(write)));
     } catch (CommandException failure) {
-      if (isRefusal(failure)) {
+      if (failure.getKind() == CommandException.Kind.REFUSAL
+          || (failure.endsRequest() && keyspace.isInNestedCommand())) {
         throw failure;
       }
       // The read limit must not replace the error after it has been stored.
       return storeReply.apply(keyspace.runCommand(true, failure::toReply));
     }
-  }
-
-  /** Returns whether {@code failure} is no result, so that the client is expected to retry. */
-  static boolean isRefusal(CommandException failure) {
-    return failure.toReply() instanceof Reply.SimpleError error
-        && error.code().equals("NOTAPPLIED");
   }
 }

@@ -53,8 +53,7 @@ final class TransactionCommands {
     try {
       clauses.steps().forEach(step -> replies.add(checkSuccess(executeNested(keyspace, step))));
     } catch (CommandException failure) {
-      throw new CommandException(
-          "TXNABORT the command at index " + replies.size() + " failed: " + failure.getMessage());
+      throw failure.addPrefix("TXNABORT the command at index " + replies.size() + " failed: ");
     }
     return Reply.array(Replies.ofBoolean(true), Reply.array(replies));
   }

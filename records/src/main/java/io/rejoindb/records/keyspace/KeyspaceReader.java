@@ -52,6 +52,7 @@ public class KeyspaceReader {
   private boolean isInWriteCommand;
   private @Nullable ReplyResources resources;
   private boolean isStreamingDisabled;
+  private boolean isInNestedCommand;
   private @Nullable RowKey expectedRecordKey;
 
   ReadTime time;
@@ -167,6 +168,22 @@ public class KeyspaceReader {
     } else if (uncountedBytes < 0) {
       requireNonNull(resources).releaseBytes(-uncountedBytes);
     }
+  }
+
+  /** Runs {@code commands}, which share the request's limits with others. */
+  public final Reply runNested(Supplier<Reply> commands) {
+    boolean wasNested = isInNestedCommand;
+    isInNestedCommand = true;
+    try {
+      return commands.get();
+    } finally {
+      isInNestedCommand = wasNested;
+    }
+  }
+
+  /** Returns whether the caller runs within {@link #runNested}. */
+  public final boolean isInNestedCommand() {
+    return isInNestedCommand;
   }
 
   /** Returns the reply of {@code command}, with no streamed part. */

@@ -96,8 +96,8 @@ public final class RecordRows {
   /** Is refused during a move, because the moving keys could escape a flush of both groups. */
   public void deleteAllRecords() {
     if (!keyspace.getOwnership().moves().isEmpty()) {
-      throw new CommandException(
-          "NOTAPPLIED this group is moving slots; flush it once the moves have finished");
+      throw CommandException.ofRefusal(
+          "this group is moving slots; flush it once the moves have finished");
     }
     if (keyspace.needsFlush()) {
       overlay.deleteFamily(RowFamily.RECORD);

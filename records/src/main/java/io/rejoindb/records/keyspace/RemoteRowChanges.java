@@ -33,7 +33,7 @@ public final class RemoteRowChanges {
 
   public void addRequiredRow(RowKey row) {
     if (requiredBytes + estimateHeapBytes(row) > MAX_REQUIRED_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the request adds more than %d values to partitioned indexes; split it"
               .formatted(requiredRows.size()));
     }

@@ -46,7 +46,7 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
       return new TokenResult(slot, fingerprint, ENCODED_OK);
     }
     if (countElements(reply) > MAX_ELEMENT_COUNT) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the reply has more than " + MAX_ELEMENT_COUNT + " elements, the limit of RJ.ONCE");
     }
     ByteBuf encoded = Unpooled.buffer(2 * ReplyEncoder.MIN_SLICE_BYTES);

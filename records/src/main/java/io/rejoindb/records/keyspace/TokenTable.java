@@ -161,8 +161,8 @@ public final class TokenTable {
   /** Throws a {@link CommandException} if the table takes no further token in this window. */
   public void checkCapacity() {
     if (metadata.tokenGenerationBytes >= policy.maxBytesPerWindow()) {
-      throw new CommandException(
-          "NOTAPPLIED the token table is full (" + policy.maxBytesPerWindow() + " bytes a window)");
+      throw CommandException.ofRefusal(
+          "the token table is full (" + policy.maxBytesPerWindow() + " bytes a window)");
     }
   }
 

@@ -54,7 +54,7 @@ public final class LookupListener implements RecordListener {
       return;
     }
     if (newText != null && newText.length > MAX_FIELD_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the partitioned field '%s' has %d bytes; expected at most %d"
               .formatted(
                   index.getFields().get(fieldIndex).identifier(), newText.length, MAX_FIELD_BYTES));

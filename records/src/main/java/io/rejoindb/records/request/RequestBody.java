@@ -6,6 +6,7 @@ import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.handler.Command;
+import io.rejoindb.records.handler.TransactionRunner;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.Reply;
@@ -44,7 +45,9 @@ record RequestBody(
         Command.createInternal(keyspace ->
             watchSet != null && watchSet.hasChanged(keyspace)
                 ? Reply.NULL_ARRAY
-                : Reply.array(queued.stream().map(each -> each.execute(keyspace)).toList()));
+                : keyspace.runAtomically(() ->
+                    TransactionRunner.runCommands(
+                        keyspace, queued, each -> each.command.execute(keyspace, each.arguments))));
     List<LargeValue> largeValues =
         queued.stream().flatMap(each -> each.largeValues.stream()).toList();
     return new RequestBody(command, NO_ARGUMENTS, largeValues, queued, watchSet);

@@ -28,7 +28,7 @@ public final class RecordLimits {
   /** Throws a {@link CommandException} if {@code length} is too long for a value. */
   public static void checkValueLength(long length) {
     if (length < 0 || length > MAX_VALUE_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR string exceeds maximum allowed size (" + MAX_VALUE_BYTES + " bytes)");
     }
   }

@@ -86,19 +86,13 @@ final class CommandCaller {
           ? callLocalCommand(new Arguments("", words))
           : callDataCommand(spec, words);
     } catch (CommandException failure) {
-      if (failure.endsRequest()) {
-        throw failure;
-      }
-      return failure.toReply();
+      return failure.toNestedReply();
     }
   }
 
   private Reply callDataCommand(CommandSpec spec, byte[][] scriptWords) {
     require(spec.acceptsWordCount(scriptWords.length), ARITY_MESSAGE);
-    Reply error = spec.validate(scriptWords);
-    if (error != null) {
-      return error;
-    }
+    spec.checkWords(scriptWords);
     require(spec.hasKeys(), "ERR a script cannot run a command on all keys, since it has one slot");
     require(spec.isAllowedInScript(), FORBIDDEN_MESSAGE);
     require(isPermitted(spec), "ERR Write commands are not allowed from read-only scripts.");
@@ -113,14 +107,14 @@ final class CommandCaller {
     require(
         commandSlot == slot || commandSlot == CommandSpec.NO_SLOT,
         "ERR Script attempted to access keys that do not hash to the same slot");
-    error = namespace == null ? null : spec.validate(command.words());
-    return error != null
-        ? error
-        : command
-            .replyMapper()
-            .apply(
-                keyspace.runForTemporaryReply(
-                    () -> handlers.getCommand(spec).execute(keyspace, command.words())));
+    if (namespace != null) {
+      spec.checkWords(command.words());
+    }
+    return command
+        .replyMapper()
+        .apply(
+            keyspace.runForTemporaryReply(
+                () -> handlers.getCommand(spec).execute(keyspace, command.words())));
   }
 
   private Reply callLocalCommand(Arguments arguments) {

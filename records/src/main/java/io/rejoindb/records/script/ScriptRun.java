@@ -73,7 +73,8 @@ final class ScriptRun implements Host {
       interpreter.reportWork();
       return reply;
     } catch (LimitException limit) {
-      throw new CommandException("ERR " + limit.getMessage() + "; it has changed nothing");
+      throw CommandException.ofRequestLimit(
+          "ERR " + limit.getMessage() + "; it has changed nothing");
     }
   }
 

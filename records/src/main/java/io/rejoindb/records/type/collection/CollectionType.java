@@ -209,12 +209,12 @@ public abstract class CollectionType implements ValueType {
    */
   final void checkElement(KeyspaceWriter keyspace, byte[] elementName) {
     if (id != Encoding.HASH_TYPE_ID && !keyspace.getFormat().isAtLeast(GroupFormat.V6)) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the type '%s' needs group format %s; run 'rejoindb finalize-upgrade' once all replicas are upgraded"
               .formatted(name, GroupFormat.V6.number()));
     }
     if (elementName.length > getMaxNameBytes()) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR %s of %d bytes exceeds the limit of %d bytes"
               .formatted(
                   id == Encoding.HASH_TYPE_ID ? "field name" : "member",

@@ -57,7 +57,7 @@ public final class ElementSampler {
       throw Arguments.createSyntaxError();
     }
     if (count < -MAX_RANDOM_COUNT || (withValues && count > Long.MAX_VALUE / 2)) {
-      throw new CommandException("ERR value is out of range");
+      throw CommandException.ofRequestLimit("ERR value is out of range");
     }
     List<Reply> elements =
         new ElementSampler(type.openReader(keyspace, arguments.getKey()), arguments)

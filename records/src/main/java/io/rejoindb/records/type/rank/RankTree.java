@@ -123,7 +123,7 @@ public final class RankTree {
   /** Adds {@code key}, which the tree must not have. */
   public void insertKey(byte[] key) {
     if (getKeyCount() == Integer.MAX_VALUE) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the collection has %d elements, which is the limit".formatted(Integer.MAX_VALUE));
     }
     editRoot(key, true);

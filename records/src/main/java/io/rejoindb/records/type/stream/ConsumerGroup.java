@@ -65,7 +65,7 @@ final class ConsumerGroup {
   static String parseName(Arguments arguments, int index) {
     byte[] word = arguments.getBytes(index);
     if (word.length > MAX_NAME_BYTES) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR group or consumer name of %d bytes exceeds the limit of %d bytes"
               .formatted(word.length, MAX_NAME_BYTES));
     }

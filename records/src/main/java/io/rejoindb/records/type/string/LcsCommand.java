@@ -29,7 +29,7 @@ final class LcsCommand {
   private LcsCommand(byte[] first, byte[] second) {
     long cellCount = (first.length + 1L) * (second.length + 1L);
     if (cellCount > MAX_CELL_COUNT) {
-      throw new CommandException(
+      throw CommandException.ofRequestLimit(
           "ERR the product of the lengths of the strings exceeds " + MAX_CELL_COUNT);
     }
     this.first = first;

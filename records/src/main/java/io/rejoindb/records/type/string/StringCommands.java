@@ -107,8 +107,11 @@ final class StringCommands {
   private static int parseBitOffset(Arguments arguments) {
     String error = "ERR bit offset is not an integer or out of range";
     long offset = Numbers.requireLong(arguments.getBytes(2), error);
-    if (offset < 0 || offset / Byte.SIZE >= RecordLimits.MAX_VALUE_BYTES) {
+    if (offset < 0) {
       throw new CommandException(error);
+    }
+    if (offset / Byte.SIZE >= RecordLimits.MAX_VALUE_BYTES) {
+      throw CommandException.ofRequestLimit(error);
     }
     return (int) offset;
   }
