@@ -2,9 +2,11 @@ package io.rejoindb.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rejoindb.resp.CommandTraits;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ public final class Command<T> {
 
   private static final int LARGE_REQUEST_BYTES = 64 << 10;
 
+  /** {@code RJ.ONCE}, a key and the token. */
+  private static final int ONCE_WORD_COUNT = 3;
+
   final byte[][] arguments;
   final Kind kind;
   final Function<Reply, T> decoder;
@@ -62,16 +67,37 @@ public final class Command<T> {
     this.target = target;
   }
 
-  /** Returns any read command. {@code arguments} starts with the command name and its first key. */
+  /**
+   * Returns any read command. {@code arguments} starts with the command name.
+   *
+   * @throws IllegalArgumentException for a write, and for a command that changes the state of its
+   *     connection, such as {@code MULTI} or {@code SUBSCRIBE}, since all calls share connections
+   */
   public static Command<Reply> read(byte[]... arguments) {
-    return create(Kind.READ, Function.identity(), arguments);
+    Command<Reply> command = createChecked(Kind.READ, arguments);
+    if (CommandTraits.isWrite(arguments)) {
+      throw new IllegalArgumentException(command + " is a write; use Command.write");
+    }
+    return command;
   }
 
   /**
-   * Returns any write command. {@code arguments} starts with the command name and its first key.
+   * Returns any write command. {@code arguments} starts with the command name. A script that fails
+   * has no effect, and gets {@code TXNABORT}.
+   *
+   * @throws IllegalArgumentException for a command that changes the state of its connection
    */
   public static Command<Reply> write(byte[]... arguments) {
-    return create(Kind.EXACTLY_ONCE_WRITE, Function.identity(), arguments);
+    return createChecked(Kind.EXACTLY_ONCE_WRITE, arguments);
+  }
+
+  private static Command<Reply> createChecked(Kind kind, byte[][] arguments) {
+    Command<Reply> command = create(kind, Function.identity(), arguments);
+    if (CommandTraits.changesConnection(arguments)) {
+      throw new IllegalArgumentException(
+          command + " changes the state of a connection, which all calls of a client share");
+    }
+    return command;
   }
 
   static <T> Command<T> create(Kind kind, Function<Reply, T> decoder, byte[]... arguments) {
@@ -169,9 +195,36 @@ public final class Command<T> {
     if (arguments.length < 2) {
       throw new IllegalArgumentException(this + " has no key, and needs withSlot");
     }
-    boolean hasKeyAtIndexTwo =
-        arguments.length > 2 && (hasName(arguments, "MSETEX") || hasName(arguments, "MEMORY"));
-    return arguments[hasKeyAtIndexTwo ? 2 : 1];
+    byte[] key = CommandTraits.findFirstKey(arguments);
+    // Any group can run a script without keys. A message goes to the owner of its channel's slot.
+    return key != null ? key : SlotKeys.getKey(HashSlots.computeSlot(arguments[1]));
+  }
+
+  /**
+   * Returns this command with its script, if it has one, enclosed in {@code RJ.TXN}. Otherwise the
+   * script would keep the writes before its error, which the client reports as not applied.
+   */
+  Command<T> encloseScript() {
+    int nameIndex = hasName(arguments, "RJ.ONCE") ? ONCE_WORD_COUNT : 0;
+    if (nameIndex >= arguments.length || !CommandTraits.isWritingScript(arguments[nameIndex])) {
+      return this;
+    }
+    Arguments enclosed =
+        new Arguments()
+            .addAll(Arrays.copyOf(arguments, nameIndex))
+            .add("RJ.TXN")
+            .add(getKey())
+            .add("DO")
+            .add(arguments.length - nameIndex)
+            .addAll(Arrays.copyOfRange(arguments, nameIndex, arguments.length));
+    return new Command<>(
+        enclosed.toArray(),
+        kind,
+        reply -> decoder.apply(Replies.toList(Replies.toList(reply).get(1)).get(0)),
+        token,
+        timeout,
+        hasLargeReply,
+        target);
   }
 
   private static boolean hasName(byte[][] arguments, String name) {

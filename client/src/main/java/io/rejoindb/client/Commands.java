@@ -34,7 +34,7 @@ public final class Commands {
 
   /** Writes a string record and clears its expiry. The result is always true. */
   public static Command<Boolean> set(String key, byte[] value) {
-    return write(Replies::isPresent, new Arguments("SET", key).add(value));
+    return write(Replies::isWritten, new Arguments("SET", key).add(value));
   }
 
   /** Like {@link #set(String, byte[])}, for text. */
@@ -45,19 +45,19 @@ public final class Commands {
   /** Writes a string record that expires after {@code timeToLive}. The result is always true. */
   public static Command<Boolean> set(String key, byte[] value, Duration timeToLive) {
     return write(
-        Replies::isPresent,
+        Replies::isWritten,
         new Arguments("SET", key).add(value).add("PX").add(roundUpToMillis(timeToLive)));
   }
 
   /** Writes a string record if the key does not exist. The result is whether it was written. */
   public static Command<Boolean> setIfAbsent(String key, byte[] value) {
-    return write(Replies::isPresent, new Arguments("SET", key).add(value).add("NX"));
+    return write(Replies::isWritten, new Arguments("SET", key).add(value).add("NX"));
   }
 
   /** Writes a string record if it equals {@code expected}. The result is whether it was written. */
   public static Command<Boolean> compareAndSet(String key, byte[] expected, byte[] value) {
     return write(
-        Replies::isPresent, new Arguments("SET", key).add(value).add("IFEQ").add(expected));
+        Replies::isWritten, new Arguments("SET", key).add(value).add("IFEQ").add(expected));
   }
 
   /** Adds {@code delta} to a counter, which starts at 0. The result is the new value. */

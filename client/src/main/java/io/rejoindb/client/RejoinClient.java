@@ -141,7 +141,7 @@ public final class RejoinClient implements AutoCloseable {
    */
   public <T> void submit(Command<T> command, Callback<? super T> callback) {
     long timeoutNanos = Objects.requireNonNullElse(command.timeout, settings.timeout()).toNanos();
-    Call<T> call = new Call<>(command, callback, timeoutNanos);
+    Call<T> call = new Call<>(command.encloseScript(), callback, timeoutNanos);
     selectDispatcher(call).submit(call);
   }
 

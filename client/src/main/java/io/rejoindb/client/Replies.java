@@ -25,6 +25,15 @@ final class Replies {
     return !(reply instanceof Reply.Null);
   }
 
+  /** Converts the reply of {@code SET}, which is {@code OK} or nil. */
+  static boolean isWritten(Reply reply) {
+    if (isPresent(reply) && !reply.equals(Reply.OK)) {
+      throw new RespProtocolException(
+          "expected OK or nil, got " + reply.getClass().getSimpleName());
+    }
+    return isPresent(reply);
+  }
+
   static byte[] toBytes(Reply reply) {
     return cast(reply, Reply.Bulk.class).toBytes();
   }

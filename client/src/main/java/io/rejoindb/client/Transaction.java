@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.CommandTraits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,7 +36,7 @@ public final class Transaction {
     if (commands.isEmpty()) {
       throw new IllegalStateException("a transaction needs at least one command");
     }
-    Arguments arguments = new Arguments("RJ.TXN").add(commands.get(0).getKey());
+    Arguments arguments = new Arguments("RJ.TXN").add(selectKey());
     conditions.forEach(condition -> arguments.add("IF").addAll(condition.arguments));
     commands.forEach(
         command -> arguments.add("DO").add(command.arguments.length).addAll(command.arguments));
@@ -46,5 +47,16 @@ public final class Transaction {
         isReadOnly ? Command.Kind.READ : Command.Kind.EXACTLY_ONCE_WRITE,
         reply -> new TransactionResult(builtConditions, builtCommands, reply),
         arguments.toArray());
+  }
+
+  /** A script without keys and a {@code PUBLISH} fit into a transaction on any slot. */
+  private byte[] selectKey() {
+    for (Command<?> command : commands) {
+      byte[] key = CommandTraits.findFirstKey(command.arguments);
+      if (key != null) {
+        return key;
+      }
+    }
+    return conditions.isEmpty() ? commands.get(0).getKey() : conditions.get(0).arguments[0];
   }
 }

@@ -65,6 +65,50 @@ class RejoinClientTest {
   }
 
   @Test
+  void commandThatWouldCorruptOtherCallsIsRefused() {
+    for (String command : List.of("MULTI", "unsubscribe a b", "CLIENT CAPA x", "INCR key")) {
+      byte[][] words = Arguments.encodeAll(command.split(" ", -1));
+      assertThatThrownBy(() -> Command.read(words)).isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThatThrownBy(() -> Command.write(Arguments.encodeAll("WATCH", "key")))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void setConfirmsNoReplyButOk() {
+    first.script.add(Reply.simpleString("QUEUED"));
+
+    assertThatThrownBy(() -> client.execute(Commands.set("key", "value")))
+        .isInstanceOf(UnknownOutcomeException.class);
+  }
+
+  @Test
+  void scriptRunsInATransactionOnItsKey() {
+    Reply result = Reply.bulk("result");
+    first.script.addAll(Collections.nCopies(2, Reply.array(Reply.integer(1), Reply.array(result))));
+    Command<Reply> script = Command.write(Arguments.encodeAll("EVAL", "source", "1", "key"));
+    Command<Reply> enclosedScript =
+        Command.write(Arguments.encodeAll("RJ.ONCE", "key", "id", "EVAL", "source", "1", "key"));
+
+    assertThat(client.execute(script.withToken("id"))).isEqualTo(result);
+    assertThat(client.execute(enclosedScript.withoutToken())).isEqualTo(result);
+
+    assertThat(first.dataRequests)
+        .extracting(words -> String.join(" ", words))
+        .containsOnly("RJ.ONCE key id RJ.TXN key DO 4 EVAL source 1 key");
+  }
+
+  @Test
+  void transactionIsRoutedByItsFirstKey() {
+    Transaction transaction =
+        new Transaction()
+            .add(Command.write(Arguments.encodeAll("EVAL", "source", "0")))
+            .add(Command.write(Arguments.encodeAll("XGROUP", "CREATE", "key", "group", "0")));
+
+    assertThat(transaction.build().computeSlot()).isEqualTo(WRITE.computeSlot());
+  }
+
+  @Test
   void connectsOnlyWhenAndWhereNeeded() {
     assertThat(first.getAcceptedCount()).isZero();
 

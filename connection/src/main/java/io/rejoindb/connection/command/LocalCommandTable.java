@@ -44,6 +44,11 @@ public final class LocalCommandTable<C extends CommandContext> {
     return name.contains(SUBCOMMAND_SEPARATOR) ? null : commandsByName.get(name);
   }
 
+  /** Returns the names of all commands. That of a subcommand is like {@code client|list}. */
+  public Set<String> listNames() {
+    return Set.copyOf(commandsByName.keySet());
+  }
+
   /** Returns the names of the commands that have subcommands. */
   public Set<String> getContainerNames() {
     return containerNames;
