@@ -12,16 +12,25 @@ parse_runtime_setting() {
   exit 2
 }
 
-# Divides REJOINDB_JAVA_OPTIONS into portable_options and jvm_only_options.
+# Divides REJOINDB_JAVA_OPTIONS into portable_options and jvm_only_options. Sets jvm_only_setting
+# to a description of a system property that the native executable must not ignore, if there is one.
+# The builder initializes much of the JDK, including TLS, so only listed properties are portable.
 classify_java_options() {
-  portable_options='' jvm_only_options=''
+  portable_options='' jvm_only_options='' jvm_only_setting=''
   set -f
   for option in ${REJOINDB_JAVA_OPTIONS:-}; do
     case $option in
-      # The builder has read these.
+      -Drejoindb.* | -Djdk.net.hosts.file=* | -Xm[nsx]* | -Xss*) portable_options="$portable_options $option" ;;
       -Dio.netty.* | -Dorg.slf4j.*) jvm_only_options="$jvm_only_options $option" ;;
-      -D* | -Xm[nsx]* | -Xss*) portable_options="$portable_options $option" ;;
+      # The last two name files of further options.
+      -D* | @* | -XX:VMOptionsFile=*) jvm_only_setting="REJOINDB_JAVA_OPTIONS has ${option%%=*}" ;;
       *) jvm_only_options="$jvm_only_options $option" ;;
+    esac
+  done
+  # Only a JVM reads these variables. They are often set for all programs of a machine.
+  for option in ${JAVA_TOOL_OPTIONS:-} ${JDK_JAVA_OPTIONS:-} ${_JAVA_OPTIONS:-}; do
+    case $option in
+      -Djava.security.properties=* | -Djdk.tls.*) jvm_only_setting="the JDK's option variables have ${option%%=*}" ;;
     esac
   done
   set +f
@@ -36,6 +45,8 @@ select_runtime() {
   if [ ! -d "$1/lib/server" ]; then
     obstacle="this image has no native executable"
     [ ! -r "$1/lib/server-failure" ] || read -r obstacle <"$1/lib/server-failure"
+  elif [ -n "$jvm_only_setting" ]; then
+    obstacle="$jvm_only_setting, which only the JVM applies"
   elif [ -n "$jvm_only_options" ] && [ "$runtime_setting" = auto ]; then
     obstacle="REJOINDB_JAVA_OPTIONS has$jvm_only_options"
   elif ! REJOINDB_NATIVE_PROBE=true "$1/lib/server/rejoindb-server" 2>/dev/null; then

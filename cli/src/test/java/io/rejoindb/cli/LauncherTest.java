@@ -183,13 +183,13 @@ class LauncherTest {
   @ValueSource(strings = {"native", "auto", " Native\r"})
   void compilesOnceAndExecutesOnlyTheServersNatively(String setting) throws Exception {
     environment.put("REJOINDB_RUNTIME", setting);
-    environment.put("REJOINDB_JAVA_OPTIONS", "-Xmx300m -Dname=*");
+    environment.put("REJOINDB_JAVA_OPTIONS", "-Xmx300m -Drejoindb.name=*");
 
     for (String command : List.of("replica", "witness", "gateway")) {
       Process process = start(command, "two words");
       assertThat(readOutput(process))
           .startsWith("native", "pid=" + process.pid())
-          .endsWith("-Xmx300m", "-Dname=*", command, "two words");
+          .endsWith("-Xmx300m", "-Drejoindb.name=*", command, "two words");
     }
     assertThat(readOutput(start("--version")))
         .contains("io.rejoindb.cli.Main", "-Drejoindb.serverRuntime=native");
@@ -202,7 +202,10 @@ class LauncherTest {
     "NO_COMPILER, true, gcc is missing",
     "OLD_CPU, 1, x86-64-v3",
     "REJOINDB_JAVA_OPTIONS, -Xlog:gc, -Xlog:gc",
-    "REJOINDB_JAVA_OPTIONS, -Dio.netty.noUnsafe=true, -Dio.netty.noUnsafe"
+    "REJOINDB_JAVA_OPTIONS, -Dio.netty.noUnsafe=true, -Dio.netty.noUnsafe",
+    "REJOINDB_JAVA_OPTIONS, -Djdk.tls.namedGroups=secp256r1, -Djdk.tls.namedGroups",
+    "REJOINDB_JAVA_OPTIONS, -Djava.security.properties=file, -Djava.security.properties",
+    "JAVA_TOOL_OPTIONS, -Djdk.tls.namedGroups=secp256r1, -Djdk.tls.namedGroups"
   })
   void fallsBackToTheJvmWithOneLine(String variable, String value, String reason) throws Exception {
     environment.putAll(Map.of("REJOINDB_RUNTIME", "auto", variable, value));
@@ -224,6 +227,18 @@ class LauncherTest {
 
     assertThat(readOutput(process)).isEmpty();
     assertThat(process.errorReader().readAllLines().getLast()).contains(reason);
+    assertThat(process.waitFor()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Djdk.tls.namedGroups", "-Djava.security.properties", "@file"})
+  void refusesToRunNativelyWithAPropertyThatWouldBeIgnored(String option) throws Exception {
+    environment.putAll(Map.of("REJOINDB_RUNTIME", "native", "REJOINDB_JAVA_OPTIONS", option));
+
+    Process process = start("replica");
+
+    assertThat(readOutput(process)).isEmpty();
+    assertThat(process.errorReader().readAllLines().getLast()).contains(option);
     assertThat(process.waitFor()).isEqualTo(2);
   }
 

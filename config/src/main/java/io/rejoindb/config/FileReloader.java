@@ -1,11 +1,15 @@
 package io.rejoindb.config;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Rereads a file. If it is invalid, that is logged once and its last contents stay in use. */
 public final class FileReloader {
+  /** Leaves time for the reading within the documented 0.5 s. */
+  public static final Duration RELOAD_INTERVAL = Duration.ofMillis(400);
+
   private final BooleanSupplier reloadAction;
   private final Runnable onChanged;
   private final Consumer<String> errorLog;

@@ -5,7 +5,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -23,7 +22,7 @@ public final class Channels {
           thread.setDaemon(true);
           return thread;
         };
-    return new SingleThreadIoEventLoop(null, threadFactory, PersistentEpollHandler::new);
+    return new FailStopEventLoop(threadFactory);
   }
 
   /** Does the one-time work of the first channel ahead of it. */

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -23,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.CONCURRENT)
 class DnsFaultsTest {
   private static final String OTHER_HOST = "127.0.0.2";
+
+  /** The JDK's default cache would keep an answer for 30 s. */
+  private static final Duration RECORD_CHANGE_TIMEOUT = Duration.ofSeconds(15);
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
@@ -51,7 +55,7 @@ class DnsFaultsTest {
         leader,
         keepsOldRecord ? new String[] {address.host(), OTHER_HOST} : new String[] {OTHER_HOST});
 
-    assertThat(zombie.waitForExit(TIMEOUT)).isEqualTo(ServerProcess.EXIT_SUPERSEDED);
+    assertThat(zombie.waitForExit(RECORD_CHANGE_TIMEOUT)).isEqualTo(ServerProcess.EXIT_SUPERSEDED);
     replacement.waitForEvent("PROVEN", TIMEOUT);
     group.waitForReply(Reply.bulk("paid"), "GET", KEY);
   }

@@ -154,7 +154,10 @@ final class MemberAnalysis {
       case DISK_FULL ->
           "Its disk is full: " + process.detail() + ". Free some space; it then continues.";
       case STOPPING -> "It is shutting down.";
-      case STARTING, RUNNING, REFUSED -> "It is opening its volume.";
+      case STARTING, RUNNING, REFUSED ->
+          "It is opening its volume"
+              + (process.detail().isEmpty() ? "" : ": " + process.detail())
+              + ".";
     };
   }
 

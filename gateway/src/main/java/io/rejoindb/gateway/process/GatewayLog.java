@@ -1,32 +1,28 @@
 package io.rejoindb.gateway.process;
 
+import io.rejoindb.platform.concurrent.LogWriter;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 
-/**
- * The events of a gateway. Any thread may add one, and never waits for a full pipe: the main thread
- * writes them to standard error.
- */
+/** The events of a gateway. Any thread may add one, and never waits for a full pipe. */
 final class GatewayLog {
-  private static final int MAX_UNWRITTEN_LINE_COUNT = 4_096;
+  /** Bounds the exit if standard error is a full pipe. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
-  private final BlockingQueue<String> lines = new ArrayBlockingQueue<>(MAX_UNWRITTEN_LINE_COUNT);
+  private final LogWriter writer = new LogWriter(System.err::println);
 
-  /** Drops the event if too many are unwritten. */
-  void logEvent(String kind, String detail) {
-    String text = detail.replaceAll("\\p{Cc}", " ");
-    lines.offer(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " event=" + kind + " " + text);
+  /** SLF4J writes to {@code System.err} on the calling thread, which may be an event loop. */
+  void redirectStandardError() {
+    System.setErr(writer.createLineStream());
   }
 
-  /** Waits up to {@code timeoutMillis} for an event, and writes all that are unwritten. */
-  void writeLines(long timeoutMillis) throws InterruptedException {
-    for (String line = lines.poll(timeoutMillis, TimeUnit.MILLISECONDS);
-        line != null;
-        line = lines.poll()) {
-      System.err.println(line);
-    }
+  void logEvent(String kind, String detail) {
+    Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    writer.queueLine(() -> time + " event=" + kind + " " + detail.replaceAll("\\p{Cc}", " "));
+  }
+
+  void close() throws InterruptedException {
+    writer.close(CLOSE_TIMEOUT);
   }
 }

@@ -3,20 +3,16 @@ package io.rejoindb.gateway.process;
 import io.netty.channel.Channel;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.FileReloader;
+import io.rejoindb.platform.concurrent.PeriodicTask;
 import io.rejoindb.platform.disk.HugeCodePages;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Runs a gateway as the only job of this JVM. */
 public final class GatewayMain {
   private static final int INTERNAL_ERROR_EXIT_CODE = 70;
-  private static final long RELOAD_INTERVAL_MILLIS = 1_000;
-
-  /** Bounds the exit if standard error is a full pipe. */
-  private static final long LOG_TIMEOUT_SECONDS = 2;
 
   private final GatewayLog log = new GatewayLog();
   private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
@@ -43,17 +39,26 @@ public final class GatewayMain {
     Channel listener =
         gateway.listen(
             () -> reloaders.stream().anyMatch(reloader -> reloader.findError().isPresent()));
+    log.redirectStandardError();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
-      exitCode.complete(INTERNAL_ERROR_EXIT_CODE);
-      log.logEvent("FAILED", failure + " at " + List.of(failure.getStackTrace()));
+      try {
+        log.logEvent("FAILED", failure + " at " + List.of(failure.getStackTrace()));
+      } finally {
+        exitCode.complete(INTERNAL_ERROR_EXIT_CODE);
+      }
     });
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGateway(listener), "stop"));
+    Thread mainThread = Thread.currentThread();
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopGateway(listener, mainThread), "stop"));
     log.logEvent("LISTENING", "on " + options.listenAddress());
-    while (!exitCode.isDone()) {
-      log.writeLines(RELOAD_INTERVAL_MILLIS);
-      reloaders.forEach(FileReloader::reloadFile);
+    try (PeriodicTask _ =
+        PeriodicTask.start(
+            "reload",
+            FileReloader.RELOAD_INTERVAL,
+            () -> reloaders.forEach(FileReloader::reloadFile))) {
+      exitCode.join();
     }
-    log.writeLines(10);
+    log.close();
     // After a signal, an orderly exit would have the code 128 plus the signal's number.
     Runtime.getRuntime().halt(exitCode.join());
   }
@@ -65,15 +70,18 @@ public final class GatewayMain {
         error -> log.logEvent("RELOAD_FAILED", error));
   }
 
-  private void stopGateway(Channel listener) {
+  private void stopGateway(Channel listener, Thread mainThread) {
     CompletableFuture<Boolean> drained = gateway.drainConnections();
     // A client that reconnects must reach another gateway.
     listener.close().awaitUninterruptibly();
     log.logEvent("STOPPING", "received a termination signal");
     drained.join();
-    exitCode.complete(0);
     log.logEvent("STOPPED", "all connections are closed");
-    new CompletableFuture<>().completeOnTimeout(0, LOG_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
-    Runtime.getRuntime().halt(exitCode.join());
+    exitCode.complete(0);
+    try {
+      mainThread.join(); // It halts the JVM, which would otherwise exit when this hook returns.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -99,7 +99,12 @@ public final class HttpRouter {
                       Digests.requestDigest(
                           node.findRecordService(), metricSources, call.findIndex())));
       case Endpoints.METRICS ->
-          Metrics.format(inspector.getStatus(), startTime, node.getConnector(), metricSources);
+          Metrics.format(
+              inspector.getStatus(),
+              node.getGroups(),
+              startTime,
+              node.getConnector(),
+              metricSources);
       case Endpoints.STARTED_PROBE -> HttpResult.ofProbe(true, "started");
       case Endpoints.READY_PROBE -> probes.checkReady();
       case Endpoints.SAFE_TO_STOP_PROBE -> probes.checkSafeToStop();

@@ -8,6 +8,7 @@ import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.StopSafety;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
@@ -24,6 +25,7 @@ import io.rejoindb.topology.GossipTraffic;
 import io.rejoindb.transport.PeerTransport;
 import io.rejoindb.transport.Purpose;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +39,11 @@ final class Metrics {
   private Metrics() {}
 
   static HttpResult format(
-      ProcessStatus status, Instant startTime, PeerTransport transport, MetricSources sources) {
+      ProcessStatus status,
+      List<GroupId> groups,
+      Instant startTime,
+      PeerTransport transport,
+      MetricSources sources) {
     Metrics metrics = new Metrics();
     Labels labels = Labels.of("member", status.name().value());
     for (ProcessStatus.State state : ProcessStatus.State.values()) {
@@ -73,6 +79,9 @@ final class Metrics {
           .findFirst()
           .ifPresent(health -> metrics.addHealth(coreLabels, health));
     }
+    groups.stream()
+        .filter(group -> status.cores().stream().noneMatch(core -> core.group().equals(group)))
+        .forEach(group -> metrics.addProven(labels.add("group", group.toString()), false));
     sources.findStorageMetrics().ifPresent(storage -> metrics.addStorage(labels, storage));
     sources
         .findConnectionMetrics()
@@ -113,10 +122,13 @@ final class Metrics {
         isServing ? slots.ownership().getOwnedSlots().toBits().cardinality() : 0);
   }
 
+  private void addProven(Labels labels, boolean isProven) {
+    samples.addFlag("proven", "1 if the process is a proven voter.", labels, isProven);
+  }
+
   private void addCore(Labels labels, ReplicaStatus core) {
     Report report = core.report();
-    samples.addFlag(
-        "proven", "1 if the process is a proven voter.", labels, report.has(Report.Flag.PROVEN));
+    addProven(labels, report.has(Report.Flag.PROVEN));
     samples.addFlag("serving", "1 if the process is the serving leader.", labels, core.serving());
     samples.addFlag(
         "storage_stalled",

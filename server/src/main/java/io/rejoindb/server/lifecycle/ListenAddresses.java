@@ -7,6 +7,7 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TemporaryConfigException;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.concurrent.PooledExecutor;
 import io.rejoindb.server.ServerOptions;
 import io.rejoindb.transport.UncachedDns;
 import java.io.IOException;
@@ -16,6 +17,9 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,6 +29,7 @@ import java.util.stream.Stream;
  * @param host the resolved host of {@code listenAddress}
  */
 record ListenAddresses(InetAddress host, Address listenAddress, Address advertisedAddress) {
+  private static final long PEER_LOOKUP_TIMEOUT_SECONDS = 3;
 
   /** Resolves a host name or an IP address literal. */
   interface HostLookup {
@@ -44,15 +49,17 @@ record ListenAddresses(InetAddress host, Address listenAddress, Address advertis
             .or(() -> configured)
             .orElseThrow(() -> createMissingAddressError(options, addressBook, "--listen"));
     // Installers map a machine's own name to 127.0.1.1, where no other machine can connect.
+    List<InetAddress> candidates = lookUpListenHost(listenAddress, lookup);
+    boolean isLoopbackReachable =
+        candidates.stream().noneMatch(InetAddress::isLoopbackAddress)
+            || options.advertisedAddress() != null
+            || isExplicitLoopback(listenAddress.host())
+            || !hasRemotePeer(options.name(), addressBook, lookup);
     InetAddress host =
-        resolveLocalHost(
+        selectLocalHost(
             listenAddress,
-            lookup,
-            candidate ->
-                !candidate.isLoopbackAddress()
-                    || options.advertisedAddress() != null
-                    || isExplicitLoopback(listenAddress.host())
-                    || !hasRemotePeer(options.name(), addressBook, lookup));
+            candidates,
+            candidate -> isLoopbackReachable || !candidate.isLoopbackAddress());
     Address advertisedAddress =
         Optional.ofNullable(options.advertisedAddress())
             .or(() -> host.isAnyLocalAddress() ? configured : Optional.of(listenAddress))
@@ -70,10 +77,14 @@ record ListenAddresses(InetAddress host, Address listenAddress, Address advertis
         || NetUtil.isValidIpV6Address(host);
   }
 
-  /** Returns whether another data member of a group of {@code name} resolves beyond loopback. */
+  /**
+   * Returns whether another data member of a group of {@code name} resolves beyond loopback. The
+   * lookups run concurrently, and one that times out counts like an unknown name.
+   */
   private static boolean hasRemotePeer(
       MemberName name, AddressBook addressBook, HostLookup lookup) {
     ClusterLayout layout = addressBook.getLayout();
+    Executor executor = PooledExecutor.createUnlimited("peer-lookup");
     return layout.getGroupsOf(name).stream()
         .flatMap(group ->
             Stream.concat(
@@ -83,7 +94,12 @@ record ListenAddresses(InetAddress host, Address listenAddress, Address advertis
         .flatMap(peer -> addressBook.findAddress(peer).stream())
         .map(Address::host)
         .distinct()
-        .anyMatch(host -> isRemoteHost(host, lookup));
+        .map(host ->
+            CompletableFuture.supplyAsync(() -> isRemoteHost(host, lookup), executor)
+                .completeOnTimeout(false, PEER_LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+        .toList()
+        .stream()
+        .anyMatch(CompletableFuture::join);
   }
 
   private static boolean isRemoteHost(String host, HostLookup lookup) {
@@ -94,16 +110,18 @@ record ListenAddresses(InetAddress host, Address listenAddress, Address advertis
     }
   }
 
-  /** Returns the first reachable IP address of {@code address} that is assigned to this machine. */
-  private static InetAddress resolveLocalHost(
-      Address address, HostLookup lookup, Predicate<InetAddress> isReachable) {
-    List<InetAddress> hosts;
+  private static List<InetAddress> lookUpListenHost(Address address, HostLookup lookup) {
     try {
-      hosts = lookup.lookUpHost(address.host());
+      return lookup.lookUpHost(address.host());
     } catch (UnknownHostException e) {
       throw new TemporaryConfigException(
           "cannot listen on " + address + ": the host name does not resolve", e);
     }
+  }
+
+  /** Returns the first reachable one of {@code hosts} that is assigned to this machine. */
+  private static InetAddress selectLocalHost(
+      Address address, List<InetAddress> hosts, Predicate<InetAddress> isReachable) {
     if (hosts.stream().noneMatch(isReachable)) {
       throw new TemporaryConfigException(
           "cannot listen on %s: the host name resolves to the loopback address %s, which its peers cannot reach; correct /etc/hosts, or pass --listen 0.0.0.0:%d"

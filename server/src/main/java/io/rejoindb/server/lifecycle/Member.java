@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * What differs between a data replica and a witness. The defaults suit a member without data and
- * clients. Called on the main thread, except for the metrics.
+ * clients. Called on the main thread, except for the metrics and the reloaded files.
  */
 interface Member extends MetricSources {
   /** A volume of this member, with the storage threads that serve its cores. */

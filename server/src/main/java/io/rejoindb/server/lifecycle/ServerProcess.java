@@ -10,6 +10,8 @@ import io.rejoindb.server.node.LifecycleEvent;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ServerProcess {
   private static final Duration LOG_CLOSE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final long SLOW_START_SECONDS = 5;
 
   private final ServerOptions options;
   private final Consumer<String> output;
@@ -43,7 +46,7 @@ public final class ServerProcess {
       logExit(exit.code(), exit.detail());
       return exit.code();
     } catch (ConfigException invalid) {
-      output.accept("rejoindb: " + invalid.getMessage());
+      createLogStream().println("rejoindb: " + invalid.getMessage());
       return invalid instanceof TemporaryConfigException
           ? ExitCode.CONFIGURATION_UNAVAILABLE
           : ExitCode.INVALID_CONFIGURATION;
@@ -84,7 +87,7 @@ public final class ServerProcess {
     String lastReason = "";
     while (true) {
       try {
-        latestNode = new Node(options, signals, eventLog);
+        latestNode = createNode();
         return runNode(latestNode);
       } catch (TemporaryConfigException unusable) {
         // A mistyped --config must fail at once. Its exit code makes a scheduler try again.
@@ -100,6 +103,23 @@ public final class ServerProcess {
       if (signals.awaitSignal(RETRY_INTERVAL) instanceof Signal.Exit exit) {
         return exit;
       }
+    }
+  }
+
+  private Node createNode() {
+    CompletableFuture<Boolean> isSlow =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, SLOW_START_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        isSlow.thenRun(() ->
+            logEvent(
+                LifecycleEvent.WAITING_TO_START,
+                "reading the configuration files, or resolving the host name of the listen address, has taken over %d s"
+                    .formatted(SLOW_START_SECONDS)));
+    try {
+      return new Node(options, signals, eventLog);
+    } finally {
+      isSlow.cancel(false);
     }
   }
 

@@ -5,6 +5,7 @@ import io.rejoindb.config.TextFiles;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Report;
+import io.rejoindb.platform.concurrent.PeriodicTask;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.platform.disk.PrivateFiles;
@@ -80,7 +81,11 @@ final class Supervisor {
 
   /** Returns once the process must exit. It then holds neither a port nor the volume's lock. */
   Signal.Exit run() throws InterruptedException {
-    try {
+    try (PeriodicTask _ =
+        PeriodicTask.start(
+            "reload",
+            FileReloader.RELOAD_INTERVAL,
+            () -> reloaders.forEach(FileReloader::reloadFile))) {
       while (!prepareDirectory()) {
         if (pollSignal() instanceof Signal.Exit exit) {
           return exit;
@@ -253,7 +258,6 @@ final class Supervisor {
 
   private @Nullable Signal pollSignal() throws InterruptedException {
     listeners.bindHttpPort();
-    reloaders.forEach(FileReloader::reloadFile);
     return signals.awaitSignal(POLL_INTERVAL);
   }
 

@@ -1,24 +1,17 @@
 package io.rejoindb.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.platform.concurrent.PooledExecutor;
-import java.io.ByteArrayOutputStream;
+import io.rejoindb.platform.concurrent.LogWriter;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,17 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLog {
   static final int MAX_RECENT_EVENT_COUNT = 200;
-  private static final int MAX_UNWRITTEN_LINE_COUNT = 4096;
 
   private final MemberName self;
-  private final Consumer<String> output;
   private final Deque<LoggedEvent> recentEvents = new ArrayDeque<>();
-  private final Deque<Supplier<String>> unwrittenLines = new ArrayDeque<>();
-  private final PooledExecutor writer = new PooledExecutor("event-log", 1);
+  private final LogWriter writer;
 
   public EventLog(MemberName self, Consumer<String> output) {
     this.self = self;
-    this.output = output;
+    this.writer = new LogWriter(output);
   }
 
   public void logEvent(GroupId group, ReplicaEvent event) {
@@ -57,23 +47,12 @@ public final class EventLog {
       recentEvents.removeFirst();
     }
     recentEvents.addLast(event);
-    queueLine(event::formatLine);
+    writer.queueLine(event::formatLine);
   }
 
   /** Returns a stream whose lines are written like events, so that no writer waits for them. */
   public PrintStream createLineStream() {
-    var lines =
-        new ByteArrayOutputStream() {
-          @Override
-          public synchronized void flush() {
-            String text = toString(UTF_8);
-            if (text.endsWith("\n")) {
-              reset();
-              queueLine(text::stripTrailing);
-            }
-          }
-        };
-    return new PrintStream(lines, true, UTF_8);
+    return writer.createLineStream();
   }
 
   /** Returns the last events, oldest first. */
@@ -83,25 +62,7 @@ public final class EventLog {
 
   /** Waits until the logged lines are written, and drops later ones. */
   public void close(Duration timeout) throws InterruptedException {
-    try {
-      writer.shutDown().get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException | TimeoutException _) {
-      // The output is blocked.
-    }
-  }
-
-  /** Replaces the oldest line if too many are unwritten. Each has one task. */
-  private synchronized void queueLine(Supplier<String> line) {
-    unwrittenLines.addLast(line);
-    if (unwrittenLines.size() > MAX_UNWRITTEN_LINE_COUNT) {
-      unwrittenLines.removeFirst();
-    } else {
-      writer.execute(() -> output.accept(takeLine().get()));
-    }
-  }
-
-  private synchronized Supplier<String> takeLine() {
-    return unwrittenLines.removeFirst();
+    writer.close(timeout);
   }
 
   private void addEvent(String kind, @Nullable GroupId group, MemberName member, String detail) {

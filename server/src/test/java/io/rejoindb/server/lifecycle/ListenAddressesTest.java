@@ -16,7 +16,9 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +28,7 @@ class ListenAddressesTest {
   private static final InetAddress LOOPBACK_ALIAS = InetAddress.ofLiteral("127.0.1.1");
 
   @TempDir Path directory;
+  private final CompletableFuture<List<InetAddress>> blockedLookup = new CompletableFuture<>();
 
   @Test
   void waitsWhileItsOwnNameResolvesToLoopbackAndAPeerIsRemote() {
@@ -39,6 +42,16 @@ class ListenAddressesTest {
   void listensOnLoopbackIfItIsExplicitOrAllPeersAreLocal(String ownHost, String peerHost)
       throws IOException {
     assertThat(resolveAddresses(ownHost, peerHost).host()).isEqualTo(LOOPBACK_ALIAS);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void doesNotWaitForABlockedLookupOfAPeer() throws IOException {
+    try {
+      assertThat(resolveAddresses("db1", "blocked").host()).isEqualTo(LOOPBACK_ALIAS);
+    } finally {
+      blockedLookup.complete(List.of());
+    }
   }
 
   private ListenAddresses resolveAddresses(String ownHost, String peerHost) throws IOException {
@@ -61,7 +74,11 @@ class ListenAddressesTest {
         options,
         AddressBook.open(config, addressFile),
         host ->
-            List.of(
-                Character.isDigit(host.charAt(0)) ? InetAddress.ofLiteral(host) : LOOPBACK_ALIAS));
+            host.equals("blocked")
+                ? blockedLookup.join()
+                : List.of(
+                    Character.isDigit(host.charAt(0))
+                        ? InetAddress.ofLiteral(host)
+                        : LOOPBACK_ALIAS));
   }
 }

@@ -9,8 +9,10 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Ports;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.server.node.LifecycleEvent;
 import io.rejoindb.transport.Purpose;
 import io.rejoindb.transport.TestAddresses;
@@ -18,8 +20,10 @@ import io.rejoindb.transport.TestProcess;
 import io.rejoindb.transport.TransportSecurity;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -55,12 +59,7 @@ class RemovedCredentialsTest {
     cluster.initialize();
     try (Socket revoked = logIn(AccessRole.APPLICATION);
         Socket other = logIn(AccessRole.READ_ONLY)) {
-      Path file = config.getSecrets().getPasswordHashesFile();
-      Files.move(
-          Files.writeString(
-              directory.resolve("hashes"), Files.readString(file).replaceAll("application .*", "")),
-          file,
-          StandardCopyOption.ATOMIC_MOVE);
+      removeApplicationPassword();
 
       assertThat(revoked.getInputStream().read()).isEqualTo(-1);
       assertThat(sendCommand(other, "PING")).isEqualTo("+PONG");
@@ -87,6 +86,39 @@ class RemovedCredentialsTest {
     }
     cluster.awaitGroup(GroupStatus::healthy);
     assertThat(cluster.execute("SET order shipped")).isEqualTo("+OK");
+  }
+
+  @Test
+  void reloadsAndReportsItselfUnprovenWhileItWaitsForTheLock() throws Exception {
+    try (LocalDisk _ = LocalDisk.lock(Files.createDirectories(cluster.getVolume(MEMBER)))) {
+      InProcessCluster.Run run = cluster.start(MEMBER);
+      run.awaitEvent(LifecycleEvent.WAITING_FOR_LOCK);
+
+      removeApplicationPassword();
+
+      assertThat(run.awaitEvent(LifecycleEvent.SECRETS_RELOADED)).contains("password-hashes");
+      Address address = cluster.getAddress(MEMBER);
+      URI uri =
+          URI.create("http://%s:%d/metrics".formatted(address.host(), Ports.getHttpPort(address)));
+      await()
+          .atMost(CLOSE_TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(() -> {
+            try (InputStream metrics = uri.toURL().openStream()) {
+              assertThat(new String(metrics.readAllBytes(), UTF_8))
+                  .containsPattern("rejoindb_proven\\{.*} 0");
+            }
+          });
+    }
+  }
+
+  private void removeApplicationPassword() throws IOException {
+    Path file = config.getSecrets().getPasswordHashesFile();
+    Files.move(
+        Files.writeString(
+            directory.resolve("hashes"), Files.readString(file).replaceAll("application .*", "")),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private TestProcess startPeer(String secret) {
