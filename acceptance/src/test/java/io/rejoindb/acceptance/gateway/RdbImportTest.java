@@ -5,8 +5,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.ServerProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -101,6 +106,43 @@ class RdbImportTest {
             "OK",
             "1.5");
     assertThat(progress).isEmptyDirectory();
+
+    // A second run converts the same file between the first run's validation and its writes.
+    String[] arguments = {
+      "import",
+      "--config=" + cluster.getConfig().getFile(),
+      "--progress-directory=" + progress,
+      "--skip-unsupported",
+      "--namespace=first",
+      snapshot.toString()
+    };
+    for (ServerProcess replica : cluster.getAllProcesses()) {
+      replica.pause();
+    }
+    try (Cli first = Cli.start((Object[]) arguments)) {
+      waitForConvertedFile(progress, "{first}");
+      arguments[4] = "--namespace=second";
+      try (Cli second = Cli.start((Object[]) arguments)) {
+        waitForConvertedFile(progress, "{second}");
+        cluster.getAllProcesses().forEach(ServerProcess::resume);
+        assertThat(first.waitForExit().output()).contains("5 written");
+        assertThat(second.waitForExit().output()).contains("5 written");
+      }
+    }
+    assertThat(progress).isEmptyDirectory();
+  }
+
+  private static void waitForConvertedFile(Path directory, String namespaceTag) {
+    Conditions.waitUntil(
+        "the last converted key of " + namespaceTag,
+        () -> {
+          try {
+            return ExternalPrograms.runProgram(
+                "grep", "-rq", namespaceTag + ".*ranking", directory);
+          } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+          }
+        });
   }
 
   private static Cli.Result runImport(LocalCluster cluster, Path progress, Object... arguments)

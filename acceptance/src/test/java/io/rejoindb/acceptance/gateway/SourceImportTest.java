@@ -46,6 +46,10 @@ class SourceImportTest {
         until call $index CLUSTER INFO | grep -q state:ok; do sleep 0.05; done
       done
       call 0 SET {b}order paid
+      call 0 HSETEX {b}expiring EX 1000 FIELDS 1 field value
+      call 0 CLUSTER SETSLOT 15495 IMPORTING $(call 1 CLUSTER MYID)
+      printf 'ASKING\\nSET {a}stale copy\\n' | call 0
+      call 0 CLUSTER SETSLOT 15495 STABLE
       call 1 EVAL "for i = 1, 30000 do redis.call('RPUSH', KEYS[1], redis.sha1hex(i)) end" 1 {a}list
       call 1 CLUSTER SETSLOT 15495 MIGRATING $(call 0 CLUSTER MYID)
       """;
@@ -81,7 +85,9 @@ class SourceImportTest {
     assertThat(runImport(trust).errorOutput()).contains("NOAUTH");
     assertThat(runImport(trust, password).errorOutput()).contains("is migrating");
     runScript("call 1 CLUSTER SETSLOT 15495 STABLE");
-    assertThat(runImport(trust, password, "--dry-run").output()).contains("string 1", "list 1");
+    assertThat(runImport(trust, password, "--dry-run").output())
+        .contains("string 1", "list 1", "Omitted 1 stale", "{b}expiring");
+    runScript("call 0 DEL {b}expiring");
     assertThat(client.call("DBSIZE")).isEqualTo("0");
 
     assertThat(runImport(trust, password).output()).contains("2 written");

@@ -1,15 +1,14 @@
 package io.rejoindb.backup.export;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.config.TextFiles;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.type.collection.CollectionType;
 import io.rejoindb.records.type.hash.HashType;
 import io.rejoindb.records.type.registry.RdbValueReader;
 import io.rejoindb.records.type.string.StringType;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import java.io.IOException;
@@ -18,10 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +38,20 @@ public final class RdbConverter {
   /** An earlier expiry time has too few digits for a line, and has passed as well. */
   private static final long MIN_EXPIRY_TIME = 100_000_000_000L;
 
-  private final Path file;
+  private final RdbSource source;
   private final @Nullable Namespace namespace;
   private final Consumer<String> progress;
 
   /** By their number in the file. */
   private final BitSet omittedKeys = new BitSet();
 
+  private final BitSet slotsWithKeys = new BitSet();
+  private boolean isOfCluster;
+  private long surveyedChecksum;
+
   /** {@code namespace} is null to keep the keys of database 0 as they are. */
-  public RdbConverter(Path file, @Nullable Namespace namespace, Consumer<String> progress) {
-    this.file = file;
+  public RdbConverter(RdbSource source, @Nullable Namespace namespace, Consumer<String> progress) {
+    this.source = source;
     this.namespace = namespace;
     this.progress = progress;
   }
@@ -55,28 +59,44 @@ public final class RdbConverter {
   /** Checks the whole file, and finds the keys that do not fit. */
   public RdbSurvey surveyFile() throws IOException {
     Pass pass = new Pass("Checked", _ -> {});
-    RdbFile.readFile(file, pass);
-    return new RdbSurvey(file.toString(), pass.keyCountsByType, pass.problemCount, pass.problems);
+    surveyedChecksum = RdbFile.readFile(source.file(), pass);
+    return new RdbSurvey(
+        source.name(), pass.keyCountsByType, pass.staleKeyCount, pass.problemCount, pass.problems);
   }
 
   /**
-   * Writes the keys that {@link #surveyFile} has accepted to a file in {@code directory}, and
-   * returns that. Its name and content are the same in each run, so that an import can resume.
+   * Throws if two surveyed files of a cluster have keys of one slot. No file shows which node owned
+   * it, and the other one's keys are stale.
    */
-  public Path writeLines(Path directory) throws IOException {
-    Path target =
-        directory.resolve(
-            "rejoindb-import-"
-                + UUID.nameUUIDFromBytes(
-                    file.toAbsolutePath().normalize().toString().getBytes(UTF_8))
-                + ".jsonl");
-    TextFiles.replaceFile(target, "", TextFiles.OWNER_ONLY);
+  public static void checkSlotsAreDisjoint(Collection<RdbConverter> converters) {
+    Map<Integer, RdbConverter> convertersBySlot = new HashMap<>();
+    for (RdbConverter converter : converters) {
+      for (int slot : converter.slotsWithKeys.stream().toArray()) {
+        RdbConverter other =
+            converter.isOfCluster ? convertersBySlot.putIfAbsent(slot, converter) : null;
+        if (other != null) {
+          throw new ConfigException(
+              "%s and %s both have keys of slot %d, which only one node of a cluster owns; use --source, or import the owner's file first and the other one in a second command"
+                  .formatted(other.source.name(), converter.source.name(), slot));
+        }
+      }
+    }
+  }
+
+  /**
+   * Writes the keys that {@link #surveyFile} has accepted to {@code target}. Its content is the
+   * same in each run, so that an import can resume.
+   */
+  public void writeLines(Path target) throws IOException {
     try (Writer lines = Files.newBufferedWriter(target)) {
       RecordPrinter printer = new RecordPrinter(lines);
-      RdbFile.readFile(file, new Pass("Converted", printer::addPart));
+      long checksum = RdbFile.readFile(source.file(), new Pass("Converted", printer::addPart));
+      if (checksum != surveyedChecksum) {
+        throw new ConfigException(
+            source.name() + " was replaced during the import; import a copy of it");
+      }
       printer.writeLastLine();
     }
-    return target;
   }
 
   private final class Pass implements RdbFile.Visitor {
@@ -85,6 +105,7 @@ public final class RdbConverter {
     private final String verb;
     private final Consumer<Change.Write> output;
     long problemCount;
+    long staleKeyCount;
     private int keyCount;
 
     Pass(String verb, Consumer<Change.Write> output) {
@@ -99,6 +120,8 @@ public final class RdbConverter {
           database >= 0 && database < (namespace == null ? 1 : Namespace.DATABASE_COUNT);
       byte[] storedKey =
           namespace != null && hasDatabase ? namespace.withDatabase(database).addPrefix(key) : key;
+      int slot = HashSlots.computeSlot(key);
+      boolean isStale = !source.ownedSlots().contains(slot);
       PartBuilder parts =
           new PartBuilder(
               storedKey,
@@ -111,7 +134,13 @@ public final class RdbConverter {
       parts.checkLength("the key", storedKey, RecordLimits.MAX_KEY_BYTES);
       valueReader.accept(parts);
       parts.flushElements();
-      if (parts.problem != null) {
+      if (!isStale) {
+        slotsWithKeys.set(slot);
+      }
+      if (isStale) {
+        omittedKeys.set(keyCount);
+        staleKeyCount++;
+      } else if (parts.problem != null) {
         omittedKeys.set(keyCount);
         addProblem(
             "%s in database %d: %s".formatted(RdbFile.quoteKey(key), database, parts.problem));
@@ -119,13 +148,18 @@ public final class RdbConverter {
         keyCountsByType.merge(parts.typeName, 1L, Long::sum);
       }
       if (++keyCount % PROGRESS_KEY_COUNT == 0) {
-        progress.accept("%s %d keys of %s".formatted(verb, keyCount, file));
+        progress.accept("%s %d keys of %s".formatted(verb, keyCount, source.name()));
       }
     }
 
     @Override
     public void visitFunctionLibrary() {
       addProblem("a library of functions");
+    }
+
+    @Override
+    public void visitSlotSizes() {
+      isOfCluster = true;
     }
 
     private void addProblem(String problem) {

@@ -22,6 +22,15 @@ public final class RdbFile {
   private static final int MAGIC_BYTES = 9;
   private static final Pattern MAGIC = Pattern.compile("REDIS(\\d{4})|VALKEY(\\d{3})");
   private static final int FIRST_CHECKSUMMED_VERSION = 5;
+
+  /** A replica's transfer without a disk ends with this delimiter, which some tools keep. */
+  private static final Pattern EMPTY_OR_DELIMITER = Pattern.compile("(\\p{XDigit}{40})?");
+
+  private static final int MAX_TRAILING_BYTES = 41;
+  private static final String APPEND_ONLY_REMEDY =
+      "import a snapshot from SAVE or BGSAVE, or the running server with --source";
+
+  private static final int SLOT_IMPORT = 243;
   private static final int SLOT_SIZES = 244;
   private static final int FUNCTIONS = 245;
   private static final int IDLE_TIME = 248;
@@ -40,6 +49,9 @@ public final class RdbFile {
         long database, byte[] key, long expiryTime, Consumer<RdbValueReader.Sink> valueReader);
 
     void visitFunctionLibrary();
+
+    /** Only a node of a cluster, from Valkey 8 or Redis 7.4 on, writes the sizes of its slots. */
+    void visitSlotSizes();
   }
 
   private RdbFile() {}
@@ -54,9 +66,10 @@ public final class RdbFile {
   }
 
   /**
-   * Throws a {@link ConfigException} for a damaged file, and for a value whose end cannot be found.
+   * Returns the checksum of the content. Throws a {@link ConfigException} for a file that is
+   * damaged or no complete snapshot, and for a value whose end cannot be found.
    */
-  static void readFile(Path file, Visitor visitor) throws IOException {
+  static long readFile(Path file, Visitor visitor) throws IOException {
     byte[] key = {};
     try (InputStream source = new BufferedInputStream(Files.newInputStream(file))) {
       RdbInput input = new RdbInput(source, _ -> {});
@@ -72,11 +85,14 @@ public final class RdbFile {
       long expiryTime = 0;
       for (int code = input.readByte(); code != END; code = input.readByte()) {
         switch (code) {
-          case SLOT_SIZES -> skipFields(3, input::readLength);
+          case SLOT_SIZES -> {
+            skipFields(3, input::readLength);
+            visitor.visitSlotSizes();
+          }
           case TABLE_SIZES -> skipFields(2, input::readLength);
           case IDLE_TIME -> skipFields(1, input::readLength);
           case FREQUENCY -> skipFields(1, input::readByte);
-          case PROPERTY -> skipFields(2, input::readString);
+          case PROPERTY -> readProperty(file, input, visitor);
           case FUNCTIONS -> {
             skipFields(1, input::readString);
             visitor.visitFunctionLibrary();
@@ -85,6 +101,10 @@ public final class RdbFile {
           case EXPIRY_SECONDS -> expiryTime = Math.max(1, 1000 * input.readInteger(Integer.BYTES));
           case DATABASE -> database = input.readLength();
           default -> {
+            if (code == SLOT_IMPORT && version == RdbValueReader.VALKEY_VERSION) {
+              throw new ConfigException(
+                  file + " was saved during CLUSTER MIGRATESLOTS; let that finish first");
+            }
             int rdbType = code;
             key = input.readString();
             visitor.visitKey(
@@ -102,11 +122,31 @@ public final class RdbFile {
       if (storedChecksum != 0 && storedChecksum != checksum) {
         throw new ConfigException(file + " is damaged: its checksum is wrong");
       }
+      String trailingText = new String(source.readNBytes(MAX_TRAILING_BYTES), ISO_8859_1);
+      if (!EMPTY_OR_DELIMITER.matcher(trailingText).matches()) {
+        throw new ConfigException(
+            "%s continues after its snapshot, as an append-only file does; %s"
+                .formatted(file, APPEND_ONLY_REMEDY));
+      }
+      return checksum;
     } catch (CommandException failure) {
       throw new ConfigException(
           "%s is cut short or damaged, or has a module's data, at or after the key %s: %s"
               .formatted(file, quoteKey(key), failure.getMessage()),
           failure);
+    }
+  }
+
+  private static void readProperty(Path file, RdbInput input, Visitor visitor) {
+    String name = new String(input.readString(), ISO_8859_1);
+    String value = new String(input.readString(), ISO_8859_1);
+    if (name.equals("aof-base") && !value.equals("0")) {
+      throw new ConfigException(
+          "%s is the base of an append-only file, and lacks the writes since its last rewrite; %s"
+              .formatted(file, APPEND_ONLY_REMEDY));
+    }
+    if (name.equals("slot-info")) {
+      visitor.visitSlotSizes();
     }
   }
 

@@ -42,7 +42,7 @@ public final class RecordImport {
 
   private record ValidFile(Path path, long checksum, long lineCount, SlotSet slots) {}
 
-  private record Input(Path file, long lineCount, Path progressFile) {}
+  private record Input(Path file, long checksum, long lineCount, Path progressFile) {}
 
   private final RejoinClient client;
   private final ClusterId clusterId;
@@ -85,10 +85,13 @@ public final class RecordImport {
       var _ = Parallel.map(allInputs, options.parallelism(), this::checkFinishedLines);
     }
     List<WriteCounts> counts = new ArrayList<>();
-    for (List<Input> inputs : inputsByPath) {
-      counts.addAll(Parallel.map(inputs, options.parallelism(), this::importRemainingLines));
+    try (RecoveryMonitor monitor = new RecoveryMonitor(client, slots, histories)) {
+      for (List<Input> inputs : inputsByPath) {
+        counts.addAll(Parallel.map(inputs, options.parallelism(), this::importRemainingLines));
+      }
+      histories = monitor.fetchHistories();
     }
-    histories.checkUnchanged(GroupHistories.fetchHistories(client, slots), RESTART_REMEDY);
+    saveHistories(historiesFile, histories);
     for (ExportedIndexes indexes : indexesByPath) {
       indexes.createMissingIndexes(client.getIndexes(), options.progress());
     }
@@ -101,14 +104,19 @@ public final class RecordImport {
     GroupHistories histories = GroupHistories.fetchHistories(client, slots);
     if (Files.exists(file)) {
       try {
-        Json.parse(TextFiles.readText(file), GroupHistories.class)
-            .checkUnchanged(histories, RESTART_REMEDY);
+        histories = Json.parse(TextFiles.readText(file), GroupHistories.class).advanceTo(histories);
       } catch (IllegalArgumentException invalid) {
         throw new ConfigException(file + " is damaged; " + RESTART_REMEDY, invalid);
       }
     }
-    TextFiles.replaceFile(file, Json.format(histories) + "\n", TextFiles.OWNER_ONLY);
+    saveHistories(file, histories);
     return histories;
+  }
+
+  /** Throws after a forced recovery, which it saves first so that a later run refuses too. */
+  private static void saveHistories(Path file, GroupHistories histories) throws IOException {
+    TextFiles.replaceFile(file, Json.format(histories) + "\n", TextFiles.OWNER_ONLY);
+    histories.checkNoRecovery(RESTART_REMEDY);
   }
 
   private Input checkFinishedLines(Input input) {
@@ -132,7 +140,7 @@ public final class RecordImport {
         clusterId,
         options.overwrites(),
         files.stream()
-            .map(file -> List.of(file.path().toAbsolutePath().normalize(), file.checksum()))
+            .map(file -> List.of(ScratchDirectory.getStablePath(file.path()), file.checksum()))
             .toList());
   }
 
@@ -142,7 +150,8 @@ public final class RecordImport {
       List<Input> inputs = new ArrayList<>();
       for (ValidFile file : files) {
         UUID inputId = deriveId(importId, inputsByPath.size(), inputs.size());
-        inputs.add(new Input(file.path(), file.lineCount(), getProgressFile(inputId)));
+        inputs.add(
+            new Input(file.path(), file.checksum(), file.lineCount(), getProgressFile(inputId)));
       }
       inputsByPath.add(inputs);
     }
@@ -235,6 +244,12 @@ public final class RecordImport {
           }
         }
         writer.addPart(part);
+      }
+      if (parser.getLineNumber() != input.lineCount()
+          || ExportManifest.computeChecksum(input.file()) != input.checksum()) {
+        Files.deleteIfExists(progressFile);
+        throw new ConfigException(
+            input.file() + " has changed during the import, which has written a part of it");
       }
       return saveProgress(writer, progressFile, parser.getLineNumber());
     } catch (IOException failure) {

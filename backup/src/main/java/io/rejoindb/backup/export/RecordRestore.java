@@ -44,10 +44,12 @@ public record RecordRestore(
     }
     SlotSet slots = selection.getSlots().intersect(point.findSlots(groups));
     GroupHistories histories = GroupHistories.fetchHistories(client, slots);
-    List<WriteCounts> counts =
-        Parallel.map(groups, options.parallelism(), group -> restoreGroup(point, group));
-    histories.checkUnchanged(GroupHistories.fetchHistories(client, slots), "run the command again");
-    return WriteCounts.sum(counts);
+    try (RecoveryMonitor monitor = new RecoveryMonitor(client, slots, histories)) {
+      List<WriteCounts> counts =
+          Parallel.map(groups, options.parallelism(), group -> restoreGroup(point, group));
+      monitor.fetchHistories().checkNoRecovery("run the command again");
+      return WriteCounts.sum(counts);
+    }
   }
 
   private GroupId checkGroup(RestorePoint point, GroupId group) {

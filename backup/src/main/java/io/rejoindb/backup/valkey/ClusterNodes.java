@@ -1,5 +1,6 @@
 package io.rejoindb.backup.valkey;
 
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.resp.HashSlots;
 import java.net.ProtocolException;
@@ -19,7 +20,11 @@ final class ClusterNodes {
   private static final Pattern SLOT_RANGE = Pattern.compile("(\\d{1,5})(?:-(\\d{1,5}))?");
 
   /** {@code slots} is the server's text. */
-  record Primary(Address address, String slots) {}
+  record Primary(Address address, String slots) {
+    SlotSet parseSlots() {
+      return SlotSet.parse(slots.strip().replace(' ', ','));
+    }
+  }
 
   private ClusterNodes() {}
 

@@ -12,8 +12,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Commands whose reply is text, and the transfer of a snapshot, which is no RESP value. */
 final class ValkeyConnection {
@@ -21,9 +25,13 @@ final class ValkeyConnection {
   private static final int MAX_TEXT_BYTES = 16 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final String DELIMITER_PREFIX = "$EOF:";
+  private static final Pattern SNAPSHOT_AGE =
+      Pattern.compile("rdb_current_bgsave_time_sec:(\\d{1,18})");
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final InputStream input;
   private final OutputStream output;
+  private boolean hasAnswered;
 
   ValkeyConnection(InputStream input, OutputStream output) {
     this.input = new BufferedInputStream(input, BUFFER_BYTES);
@@ -41,8 +49,29 @@ final class ValkeyConnection {
     return new String(text, UTF_8);
   }
 
+  /**
+   * Returns once the snapshot that is in progress, if any, has ended. {@code SYNC} could join it,
+   * and would then lack the writes since its start.
+   */
+  void waitForRunningSnapshot(Runnable onWaiting) throws IOException {
+    for (long previousAge = -1; ; LockSupport.parkNanos(POLL_INTERVAL.toNanos())) {
+      // The server reports -1 without a snapshot, and a lower age for a later one.
+      Matcher age = SNAPSHOT_AGE.matcher(callCommand("INFO", "persistence"));
+      if (!age.find() || Long.parseLong(age.group(1)) < previousAge) {
+        return;
+      }
+      if (previousAge < 0) {
+        onWaiting.run();
+      }
+      previousAge = Long.parseLong(age.group(1));
+    }
+  }
+
   /** Copies a snapshot to {@code target}, and reports the size of each part. */
   void copySnapshot(OutputStream target, LongConsumer progress) throws IOException {
+    // Valkey otherwise writes RDB version 11, and aborts at a hash with expiring fields. A server
+    // that rejects this option has no such hash.
+    var _ = exchangeLine("REPLCONF", "version", "9.0.0");
     // A server that knows these options needs no disk, and buffers no later writes.
     callCommand("REPLCONF", "capa", "eof", "rdb-only", "1");
     String header = sendCommand("SYNC");
@@ -72,13 +101,20 @@ final class ValkeyConnection {
   }
 
   /** Returns the first line of the reply. The server sends empty ones while it takes a snapshot. */
-  private String sendCommand(String... words) throws IOException {
+  private String exchangeLine(String... words) throws IOException {
     Reply request = Reply.array(Arrays.stream(words).map(Reply::bulk).toArray(Reply[]::new));
     output.write(RespEncoder.encodeToBytes(request, RespVersion.RESP2));
     String line;
     do {
       line = readLine();
     } while (line.isEmpty());
+    hasAnswered = true;
+    return line;
+  }
+
+  /** Like {@link #exchangeLine}, but throws for an error. */
+  private String sendCommand(String... words) throws IOException {
+    String line = exchangeLine(words);
     if (line.startsWith("-")) {
       throw new ProtocolException("the server refused " + words[0] + ": " + line.substring(1));
     }
@@ -89,7 +125,9 @@ final class ValkeyConnection {
     StringBuilder line = new StringBuilder();
     for (int next = input.read(); next != '\n'; next = input.read()) {
       if (next < 0) {
-        throw new EOFException("the server closed the connection; does it expect TLS?");
+        throw new EOFException(
+            "the server closed the connection; "
+                + (hasAnswered ? "its log may name the cause" : "does it expect TLS?"));
       }
       if (line.append((char) next).length() > MAX_LINE_BYTES) {
         throw createSyntaxError();

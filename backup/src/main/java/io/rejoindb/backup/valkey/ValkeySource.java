@@ -4,9 +4,11 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.backup.export.RdbSource;
+import io.rejoindb.backup.export.ScratchDirectory;
 import io.rejoindb.backup.valkey.ClusterNodes.Primary;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.config.TextFiles;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,8 +27,8 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The snapshots of a running server, or of every primary of its cluster. Closing deletes them. */
-public final class ValkeySource implements AutoCloseable {
+/** The snapshots of a running server, or of every primary of its cluster. */
+public final class ValkeySource {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   /** Valkey's own {@code repl-timeout}. */
@@ -42,7 +44,6 @@ public final class ValkeySource implements AutoCloseable {
   private final @Nullable String password;
   private final @Nullable SSLSocketFactory tlsSockets;
   private final Consumer<String> progress;
-  private final List<Path> files = new ArrayList<>();
 
   /** {@code trustedCertificatesFile} is null to trust the JDK's certificate authorities. */
   public ValkeySource(
@@ -56,19 +57,14 @@ public final class ValkeySource implements AutoCloseable {
     tlsSockets = url.usesTls() ? createTlsSockets(trustedCertificatesFile) : null;
   }
 
-  /**
-   * Writes the snapshots to {@code directory}, and returns their files. The names are the same in
-   * each run, so that an import of unchanged data can resume.
-   */
-  public List<Path> fetchSnapshots(Path directory) throws IOException {
+  /** Writes the snapshots to {@code directory}. */
+  public List<RdbSource> fetchSnapshots(ScratchDirectory directory) throws IOException {
     List<Primary> primaries = fetchPrimaries();
+    List<RdbSource> snapshots = new ArrayList<>();
     for (Primary primary : primaries) {
       Address address = primary.address();
-      Path file =
-          directory.resolve(
-              "rejoindb-import-" + address.toString().replaceAll("[^\\w.-]", "-") + ".rdb");
-      TextFiles.replaceFile(file, "", TextFiles.OWNER_ONLY);
-      files.add(file);
+      Path file = directory.allocateFile(".rdb");
+      snapshots.add(new RdbSource(file, address.toString(), primary.parseSlots()));
       progress.accept("Fetching a snapshot from " + address);
       var _ = callServer(address, connection -> copySnapshot(connection, file));
     }
@@ -76,20 +72,13 @@ public final class ValkeySource implements AutoCloseable {
       throw new AdminException(
           "slots of the source's cluster changed their owner during the snapshots; run the import again");
     }
-    return List.copyOf(files);
-  }
-
-  @Override
-  public void close() throws IOException {
-    for (Path file : files) {
-      Files.deleteIfExists(file);
-    }
+    return snapshots;
   }
 
   private List<Primary> fetchPrimaries() {
     if (!callServer(url.address(), connection -> connection.callCommand("INFO", "cluster"))
         .contains("cluster_enabled:1")) {
-      return List.of(new Primary(url.address(), ""));
+      return List.of(new Primary(url.address(), SlotSet.ALL.toString()));
     }
     List<Primary> primaries = fetchClusterNodes(url.address());
     // Only the two owners of a migrating slot list it.
@@ -116,6 +105,8 @@ public final class ValkeySource implements AutoCloseable {
   }
 
   private long copySnapshot(ValkeyConnection connection, Path file) throws IOException {
+    connection.waitForRunningSnapshot(
+        () -> progress.accept("Waiting for a snapshot that the source began earlier"));
     AtomicLong totalBytes = new AtomicLong();
     try (OutputStream target = Files.newOutputStream(file)) {
       connection.copySnapshot(

@@ -11,6 +11,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +41,24 @@ class ValkeyProtocolTest {
         .hasMessage("the server refused SYNC: NOPERM no access");
     assertThatThrownBy(() -> copySnapshot("HTTP/1.1 400 Bad Request\r\n", 100))
         .hasMessageContaining("not that of Valkey");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1", "0 0 1 -1", "7 8 0"})
+  void waitsUntilTheRunningSnapshotHasEnded(String ages) throws IOException {
+    String replies =
+        Pattern.compile(" ")
+            .splitAsStream(ages)
+            .map("+rdb_current_bgsave_time_sec:%s\r\n"::formatted)
+            .collect(Collectors.joining());
+    ValkeyConnection connection =
+        new ValkeyConnection(
+            new ByteArrayInputStream((replies + "+next\r\n").getBytes(UTF_8)),
+            OutputStream.nullOutputStream());
+
+    connection.waitForRunningSnapshot(() -> {});
+
+    assertThat(connection.callCommand("PING")).isEqualTo("next");
   }
 
   @Test
@@ -84,7 +104,8 @@ class ValkeyProtocolTest {
 
   private static String copySnapshot(String reply, int readBytes) throws IOException {
     InputStream input =
-        new ByteArrayInputStream(("+OK\r\n" + reply).getBytes(UTF_8)) {
+        new ByteArrayInputStream(
+            ("-ERR Unrecognized REPLCONF option\r\n+OK\r\n" + reply).getBytes(UTF_8)) {
           @Override
           public synchronized int read(byte[] buffer, int offset, int length) {
             return super.read(buffer, offset, Math.min(length, readBytes));

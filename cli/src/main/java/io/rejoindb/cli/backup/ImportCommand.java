@@ -1,9 +1,11 @@
 package io.rejoindb.cli.backup;
 
 import io.rejoindb.backup.export.RdbConverter;
+import io.rejoindb.backup.export.RdbSource;
 import io.rejoindb.backup.export.RdbSurvey;
 import io.rejoindb.backup.export.RecordImport;
 import io.rejoindb.backup.export.RecordImport.Resumption;
+import io.rejoindb.backup.export.ScratchDirectory;
 import io.rejoindb.backup.export.WriteCounts;
 import io.rejoindb.backup.valkey.ValkeySource;
 import io.rejoindb.cli.options.PathArguments;
@@ -12,7 +14,6 @@ import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,21 +64,27 @@ public final class ImportCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Resumption resumption = selectResumption();
     List<Path> inputPaths = pathTexts.stream().map(PathArguments::parsePath).toList();
-    try (ValkeySource source = sourceOptions.createSource(report::printProgress)) {
-      if (inputPaths.isEmpty() == (source == null)) {
-        throw new ConfigException("pass either PATH or --source");
-      }
-      return importPaths(
-          source == null ? inputPaths : source.fetchSnapshots(progressDirectory), resumption);
+    ValkeySource source = sourceOptions.createSource(report::printProgress);
+    if (inputPaths.isEmpty() == (source == null)) {
+      throw new ConfigException("pass either PATH or --source");
+    }
+    try (ScratchDirectory scratch = new ScratchDirectory(progressDirectory)) {
+      List<RdbSource> inputs =
+          source == null
+              ? inputPaths.stream().map(RdbSource::ofFile).toList()
+              : source.fetchSnapshots(scratch);
+      return importInputs(inputs, scratch, resumption);
     }
   }
 
-  private int importPaths(List<Path> paths, Resumption resumption) throws IOException {
-    Map<Path, RdbConverter> converters = rdb.createConverters(paths, report::printProgress);
+  private int importInputs(List<RdbSource> inputs, ScratchDirectory scratch, Resumption resumption)
+      throws IOException {
+    Map<Path, RdbConverter> converters = rdb.createConverters(inputs, report::printProgress);
     List<RdbSurvey> surveys = new ArrayList<>();
     for (RdbConverter converter : converters.values()) {
       surveys.add(converter.surveyFile());
     }
+    RdbConverter.checkSlotsAreDisjoint(converters.values());
     String summary =
         surveys.stream().map(RdbSurvey::toText).collect(Collectors.joining()).stripTrailing();
     boolean hasProblems = surveys.stream().anyMatch(survey -> survey.problemCount() > 0);
@@ -90,17 +97,16 @@ public final class ImportCommand implements Callable<Integer> {
       throw new ConfigException("nothing was imported; pass --skip-unsupported to import the rest");
     }
     Map<Path, Path> convertedFiles = new HashMap<>();
-    try {
-      for (Map.Entry<Path, RdbConverter> entry : converters.entrySet()) {
-        convertedFiles.put(entry.getKey(), entry.getValue().writeLines(progressDirectory));
-      }
-      return importFiles(
-          paths.stream().map(path -> convertedFiles.getOrDefault(path, path)).toList(), resumption);
-    } finally {
-      for (Path file : convertedFiles.values()) {
-        Files.deleteIfExists(file);
-      }
+    for (Map.Entry<Path, RdbConverter> entry : converters.entrySet()) {
+      Path target = scratch.allocateFile(".jsonl");
+      entry.getValue().writeLines(target);
+      convertedFiles.put(entry.getKey(), target);
     }
+    return importFiles(
+        inputs.stream()
+            .map(input -> convertedFiles.getOrDefault(input.file(), input.file()))
+            .toList(),
+        resumption);
   }
 
   private int importFiles(List<Path> files, Resumption resumption) throws IOException {

@@ -2,6 +2,7 @@ package io.rejoindb.cli.backup;
 
 import io.rejoindb.backup.export.RdbConverter;
 import io.rejoindb.backup.export.RdbFile;
+import io.rejoindb.backup.export.RdbSource;
 import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.config.ConfigException;
 import java.io.IOException;
@@ -33,13 +34,14 @@ final class RdbOptions {
           "Store the keys of RDB files, from all their databases, for a gateway with this namespace.")
   @Nullable String namespaceName;
 
-  /** Returns a converter for each RDB file among {@code paths}. */
-  Map<Path, RdbConverter> createConverters(List<Path> paths, Consumer<String> progress)
+  /** Returns a converter for each RDB file among {@code inputs}. */
+  Map<Path, RdbConverter> createConverters(List<RdbSource> inputs, Consumer<String> progress)
       throws IOException {
     Map<Path, RdbConverter> converters = new LinkedHashMap<>();
-    for (Path path : paths) {
+    for (RdbSource input : inputs) {
+      Path path = input.file();
       if (RdbFile.isRdbFile(path)) {
-        converters.put(path, new RdbConverter(path, parseNamespace(), progress));
+        converters.put(path, new RdbConverter(input, parseNamespace(), progress));
       } else if (isDryRun || skipsUnsupported || namespaceName != null) {
         throw new ConfigException(
             path + " is no RDB file, but --dry-run, --skip-unsupported and --namespace need one");
