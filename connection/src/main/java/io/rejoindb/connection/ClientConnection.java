@@ -21,6 +21,7 @@ import io.rejoindb.connection.backend.Waiter;
 import io.rejoindb.connection.io.CommandBlocker;
 import io.rejoindb.connection.io.FlowControl;
 import io.rejoindb.connection.io.GracefulClose;
+import io.rejoindb.connection.io.InputBurst;
 import io.rejoindb.connection.io.InputQueue;
 import io.rejoindb.connection.io.OutputQueue;
 import io.rejoindb.connection.io.PushQueue;
@@ -66,6 +67,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   private final ClientSession session;
   private final Backend backend;
   private final CommandBlocker blocker;
+  private final InputBurst burst;
   private final InputQueue input;
   private final OutputQueue output;
   private final PushQueue pushes;
@@ -106,7 +108,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
             context.memoryBudget(),
             context.getNanos());
     backend = backendFactory.apply(this);
-    blocker = new CommandBlocker(this, backend, this::startExchange);
+    burst = new InputBurst(session);
+    blocker = new CommandBlocker(this, backend, burst, this::startExchange);
     ConnectionMemory memory = session.getMemory();
     input = new InputQueue(memory.input());
     channel.config().setRecvByteBufAllocator(input);
@@ -116,7 +119,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     writer =
         new ReplyWriter(
             channel, backend, blocker, pushes, output, this::startFutureReply, this::advance);
-    stallMonitor = new StallMonitor(context, session, reader, writer, output);
+    stallMonitor = new StallMonitor(context, session, reader, writer, output, burst);
     flowControl = new FlowControl(channel, session, context.requestCountLimit(), reader, writer);
     gracefulClose = new GracefulClose(channel, context.options().getCloseTimeout());
     bulkDetector =
@@ -152,12 +155,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     receivedBytes += bytes.readableBytes();
     bulkDetector.recordBytes(receivedBytes + reader.getPartialRequestBytes());
     backend.recordInput(bytes.readableBytes());
+    burst.recordInput(
+        bytes.readableBytes(),
+        writer.isIdle() && reader.isBetweenRequests() && !blocker.isBlocking());
     if (!input.addBuffer(bytes)) {
       evict();
     } else if (!isInState(MOVING)) {
       lastProgressNanos = loop.getNanos();
       readRequests();
-      flowControl.applyLimits();
+      applyLimits();
     }
   }
 
@@ -199,6 +205,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public ConnectionLoop getLoop() {
     return loop;
+  }
+
+  @Override
+  public boolean isInputBurstSmall() {
+    return burst.isSmall();
+  }
+
+  @Override
+  public boolean isAtCloseBoundary() {
+    return reader.isBetweenRequests() && !blocker.isBlocking() && !backend.isTransactionActive();
   }
 
   @Override
@@ -261,7 +277,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
-      evict();
+      if (!reader.tryRefuseTransaction()) {
+        evict();
+      }
     } else if (session.isPasswordRevoked()) {
       closeWithErrors(); // It was between two loops when its password was removed.
     } else {
@@ -287,10 +305,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void closeIfIdleFor(long idleNanos) {
-    if (writer.isIdle()
-        && loop.getNanos() - lastProgressNanos >= idleNanos
-        && !isReceivingPipeline(idleNanos)
-        && !gracefulClose.hasReceivedWithin(idleNanos)) {
+    boolean isIdle =
+        writer.isIdle()
+            && loop.getNanos() - lastProgressNanos >= idleNanos
+            && !isReceivingPipeline(idleNanos)
+            && !gracefulClose.hasReceivedWithin(idleNanos);
+    if (blocker.isBlocking()) {
+      if (isIdle || context.blockingAttempts().isSuspended()) {
+        blocker.interruptCommand();
+        advance();
+      }
+    } else if (isIdle && !backend.isTransactionActive()) {
       session.quit();
       advance();
     }
@@ -387,7 +412,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     }
     input.trimReservation();
     backend.finishPasses();
-    flowControl.applyLimits();
+    applyLimits();
     boolean isFinishing = session.isQuitting() || (hasInputEnded && !reader.hasInput());
     if (isFinishing && writer.isIdle()) {
       closeAfterReplies();
@@ -405,6 +430,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
       // The back end's queues have grown as well.
       moveToLoop(loop);
     }
+  }
+
+  /**
+   * Reads ahead while the client must act first. Its close arrives behind all that it has sent, and
+   * some clients take no reply before they have sent their whole pipeline.
+   */
+  private void applyLimits() {
+    boolean needsInput = reader.hasInput() && (blocker.isWaiting() || output.isExhausted());
+    boolean isInputFull = needsInput && reader.isInputFull();
+    if (isInputFull) {
+      blocker.refuseWaitingCommand();
+    }
+    flowControl.applyLimits(needsInput && !isInputFull);
   }
 
   /** The socket has taken every reply. Losing that of a write would make the client repeat it. */
@@ -458,7 +496,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
 
   private void startExchange(Exchange exchange) {
     writer.addExchange(exchange);
-    hasWritten |= exchange.mayBeWrite();
+    if (exchange.mayBeWrite()) {
+      hasWritten = true;
+      burst.recordWrite();
+    }
     backend.startExchange(exchange);
     if (!exchange.isOrdered()) {
       startFutureReply(exchange);

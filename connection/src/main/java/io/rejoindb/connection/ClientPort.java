@@ -46,6 +46,8 @@ public final class ClientPort {
 
   private final AtomicLong drainCheckCount = new AtomicLong();
 
+  private volatile boolean isDraining;
+
   // Confined to the core's event loop.
   private @Nullable Channel listener;
 
@@ -120,6 +122,22 @@ public final class ClientPort {
   }
 
   /**
+   * Lets blocking commands take no further element, before a {@link #drain}. The future completes
+   * once the clients have had time to record those already taken, or after {@code timeout}.
+   */
+  public CompletableFuture<Boolean> suspendBlockingCommands(Duration timeout) {
+    context.blockingAttempts().suspendAttempts();
+    CompletableFuture<Boolean> settled = new CompletableFuture<>();
+    pollBlockingAttempts(context.getNanos() + timeout.toNanos(), settled);
+    return settled;
+  }
+
+  /** Returns whether {@link #drain} has been called. */
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  /**
    * Ends all connections. Each keeps getting replies until it falls silent. After {@code timeout},
    * unfinished requests get an error that says whether they may have been applied, and a connection
    * that has written stays open only while its client takes the replies. The future completes when
@@ -129,6 +147,7 @@ public final class ClientPort {
    *     timeout}
    */
   public CompletableFuture<Boolean> drain(Duration timeout, BooleanSupplier expectsConnections) {
+    isDraining = true;
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
     long deadlineNanos = context.getNanos() + timeout.toNanos();
     coreLoop.execute(() -> continueDrain(deadlineNanos, expectsConnections, drained));
@@ -146,6 +165,18 @@ public final class ClientPort {
   /** Closes the connections whose password has been removed. Any thread may call it. */
   public void closeRevokedConnections() {
     coreLoop.execute(() -> loops.executeForEach(ManagedConnection::closeIfRevoked));
+  }
+
+  private void pollBlockingAttempts(long deadlineNanos, CompletableFuture<Boolean> settled) {
+    long nowNanos = context.getNanos();
+    if (context.blockingAttempts().isSettled(nowNanos) || nowNanos - deadlineNanos >= 0) {
+      settled.complete(true);
+    } else {
+      coreLoop.schedule(
+          () -> pollBlockingAttempts(deadlineNanos, settled),
+          DRAIN_POLL_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
   }
 
   private void continueDrain(

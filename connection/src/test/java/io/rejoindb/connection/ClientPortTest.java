@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.netty.channel.EventLoop;
 import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.io.StallMonitor;
 import io.rejoindb.connection.loop.ConnectionLoop;
 import io.rejoindb.connection.loop.ConnectionLoops;
 import io.rejoindb.connection.loop.ManagedConnection;
@@ -17,6 +18,8 @@ import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
+import io.rejoindb.platform.memory.MemoryUse;
+import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.transport.Channels;
 import java.io.BufferedReader;
@@ -186,6 +189,22 @@ class ClientPortTest {
     await().until(() -> context.loops().getConnectionCount() == 0);
     assertThat(context.loops().sumMetrics().getCount(ConnectionCounter.CONNECTIONS_EVICTED))
         .isOne();
+  }
+
+  @Test
+  void idleTransactionThatHoldsScarceMemoryIsRefusedInsteadOfClosed() throws Exception {
+    client.call("MULTI");
+    assertThat(client.call("WRITE " + "v".repeat(5 << 20))).isEqualTo("QUEUED");
+    Reservation other = context.memoryBudget().openAccount(MemoryUse.REQUESTS).createReservation();
+    CompletableFuture<Boolean> isAvailable = new CompletableFuture<>();
+    assertThat(other.resizeOrWait(5 << 20, () -> isAvailable.complete(true))).isFalse();
+    for (int count = 0; count <= StallMonitor.CHECKS_PER_TIMEOUT; count++) {
+      backend.connection.execute(((ManagedConnection) backend.connection)::closeIfStalled);
+    }
+    assertThat(isAvailable).succeedsWithin(MINUTE);
+    other.release();
+
+    assertThat(client.call("EXEC")).startsWith("-NOTAPPLIED overload");
   }
 
   @Test

@@ -70,6 +70,12 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
     return client.getTransaction();
   }
 
+  /** A {@code WATCH} that was redirected protects nothing here. */
+  @Override
+  public boolean isTransactionActive() {
+    return client.isTransactionActive();
+  }
+
   @Override
   public long computeSize(byte[][] arguments) {
     return CommandInterpreter.computeSize(arguments);
@@ -155,7 +161,7 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
 
   @Override
   public void recordInput(int byteCount) {
-    pipelineOrder.recordInput(byteCount);
+    pipelineOrder.recordInput();
   }
 
   @Override

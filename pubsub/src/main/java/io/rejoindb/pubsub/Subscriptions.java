@@ -99,7 +99,7 @@ final class Subscriptions {
     return isClosed;
   }
 
-  /** A command's confirmation is due even after a {@code RESET} that is pipelined behind it. */
+  /** A command's confirmation is due even if the subscriptions have ended meanwhile. */
   void confirm(Change change) {
     var _ = connection.push(change.confirmation());
   }
@@ -141,7 +141,7 @@ final class Subscriptions {
       changes.add(createChange(kind, "subscribe", name));
     }
     Credential credential = connection.getSession().findCredential();
-    return Exchange.ofOrderedReply(() ->
+    return Exchange.ofBarrier(() ->
         hub.addSubscriptions(this, credential, kind, changes)
             .thenApply(error -> error.map(this::quitAfter).orElse(NO_REPLY)));
   }
@@ -159,11 +159,11 @@ final class Subscriptions {
     if (changes.isEmpty()) {
       changes.add(createChange(kind, "unsubscribe", null));
     }
-    return Exchange.ofOrderedReply(
+    return Exchange.ofBarrier(
         () -> hub.removeSubscriptions(this, kind, changes).thenApply(_ -> NO_REPLY));
   }
 
-  /** Later commands were interpreted as if the subscription had succeeded. */
+  /** The names are recorded as if the subscription had succeeded. */
   private Reply quitAfter(Reply error) {
     connection.execute(connection.getSession()::quit);
     return error;

@@ -2,6 +2,7 @@ package io.rejoindb.acceptance.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
@@ -52,6 +53,7 @@ class BlockingCommandsTest {
         List.of(leader, gateway, cluster.startGateway("--namespace=jobs"))) {
       checkCommands(server);
       checkOrderAndDisconnection(server);
+      checkLongPipelines(server);
     }
 
     TextConnection direct = blockClient(leader, "BLPOP {b}direct 0");
@@ -70,9 +72,14 @@ class BlockingCommandsTest {
     producer.call("RPUSH {b}relayed 2 3");
     assertThat(relayed.readReply()).isEqualTo("[{b}relayed, 2]");
 
+    TextConnection otherProducer = connect(cluster.startGateway());
+    otherProducer.call("LLEN {b}never");
     TextConnection waiting = blockClient(gateway, "BLPOP {b}never 0");
     gateway.requestStop();
+    gateway.waitForEvent("STOPPING", LocalCluster.TIMEOUT);
+    otherProducer.call("RPUSH {b}never 1");
     assertThatThrownBy(waiting::readReply).hasMessageContaining("closed the connection");
+    assertThat(otherProducer.call("LLEN {b}never")).isEqualTo("1");
   }
 
   private void checkCommands(ServerProcess server) throws IOException {
@@ -100,7 +107,7 @@ class BlockingCommandsTest {
     TextConnection closing = blockClient(server, "BLPOP {b}q 0");
     TextConnection first = blockClient(server, "BLPOP {b}q 0");
     TextConnection second = blockClient(server, "BLPOP {b}q 0");
-    // The server stops reading while a command waits behind the blocked one.
+    // A command behind the blocked one must not hide the close.
     closing.send("LPOP {b}q");
     TextConnection producer = connect(server);
     waitForBlockedCount(producer, 3);
@@ -116,6 +123,42 @@ class BlockingCommandsTest {
     waitForBlockedCount(producer, 1);
     assertThat(producer.call("CLIENT UNBLOCK " + id + " ERROR")).isEqualTo("1");
     assertThat(first.readReply()).startsWith("UNBLOCKED");
+  }
+
+  /** Each pipeline exceeds the sockets' buffers, and is sent before any reply is read. */
+  private void checkLongPipelines(ServerProcess server) throws IOException {
+    TextConnection producer = connect(server);
+    String key = "{b}" + "k".repeat(4_000);
+    producer.call("SET " + key + " " + "v".repeat(10_000));
+
+    TextConnection closing = blockClient(server, "BLPOP {b}long 0");
+    sendRepeatedly(closing, "DEL " + key, 3_000);
+    closing.close();
+    waitForBlockedCount(producer, 0);
+    producer.call("RPUSH {b}long 1");
+    assertThat(producer.sendPipeline("LPOP {b}long", "STRLEN " + key))
+        .containsExactly("1", "10000");
+
+    // These replies exceed the limit on unsent ones.
+    sendRepeatedly(producer, "GET " + key, 10_000);
+    for (int count = 0; count < 10_000; count++) {
+      assertThat(producer.readReply()).hasSize(10_000);
+    }
+
+    TextConnection overflowing = blockClient(server, "BLPOP {b}long 0");
+    sendRepeatedly(overflowing, "EXISTS " + key, 20_000);
+    assertThat(overflowing.readReply()).startsWith("NOTAPPLIED overload");
+    overflowing.close();
+  }
+
+  private static void sendRepeatedly(TextConnection client, String command, int commandCount) {
+    assertTimeoutPreemptively(
+        LocalCluster.TIMEOUT,
+        () -> {
+          for (int count = 0; count < commandCount; count++) {
+            client.send(command);
+          }
+        });
   }
 
   private TextConnection blockClient(ServerProcess server, String command) throws IOException {

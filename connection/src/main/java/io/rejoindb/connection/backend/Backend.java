@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public interface Backend {
   Transaction<?> getTransaction();
 
+  /** Returns whether the next {@code EXEC} depends on earlier commands of this connection. */
+  default boolean isTransactionActive() {
+    return getTransaction().isActive();
+  }
+
   /** Returns the memory that the command with {@code arguments} may take once it is interpreted. */
   default long computeSize(byte[][] arguments) {
     return CommandSizes.estimateHeapBytes(arguments);

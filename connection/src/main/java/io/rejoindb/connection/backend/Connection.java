@@ -55,6 +55,18 @@ public interface Connection {
   /** Closes the connection because of a bug in the handling of its requests. */
   void fail(Throwable failure);
 
+  /**
+   * Returns whether the input since the connection was last idle is a single request, or shorter
+   * than the pieces of a long pipeline.
+   */
+  boolean isInputBurstSmall();
+
+  /**
+   * Returns whether a close after the started commands would cut no request, blocked command or
+   * transaction. A library that reconnects sends only the rest of a transaction.
+   */
+  boolean isAtCloseBoundary();
+
   PendingInput getInput();
 
   PendingReplies getReplies();

@@ -10,9 +10,11 @@ import io.rejoindb.connection.backend.Backend;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.backend.Waiter;
 import io.rejoindb.connection.metrics.CommandId;
+import io.rejoindb.connection.session.BlockingAttempts;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.platform.memory.Reservation;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.transport.NettyTaskLoop;
 import java.util.List;
@@ -36,6 +38,10 @@ public final class CommandBlocker {
   /** Follows a check that has failed, and so may have registered nothing. */
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final Reply CLOSING_ERROR = Reply.error("NOTAPPLIED the connection is closing");
+  private static final Reply INPUT_FULL_ERROR =
+      OverloadErrors.createError("no memory is left for the commands behind this blocked one");
+
   private enum Step {
     ATTEMPT,
     CHECK,
@@ -44,19 +50,42 @@ public final class CommandBlocker {
 
   private final Connection connection;
   private final Backend backend;
+  private final InputBurst burst;
   private final Consumer<Exchange> exchangeStarter;
   private @Nullable BlockedCommand current;
 
   /** {@code exchangeStarter} queues an exchange, and passes it to {@code backend}. */
   public CommandBlocker(
-      Connection connection, Backend backend, Consumer<Exchange> exchangeStarter) {
+      Connection connection,
+      Backend backend,
+      InputBurst burst,
+      Consumer<Exchange> exchangeStarter) {
     this.connection = connection;
     this.backend = backend;
+    this.burst = burst;
     this.exchangeStarter = exchangeStarter;
   }
 
   public boolean isBlocking() {
     return current != null;
+  }
+
+  /** Returns whether a command has found no element, and may wait without a limit. */
+  public boolean isWaiting() {
+    return current != null && current.hasAttempted;
+  }
+
+  /** Ends the blocked command after its step in flight, because the connection is to close. */
+  public void interruptCommand() {
+    requireNonNull(current).isInterrupted = true;
+  }
+
+  /** Fails a waiting command, because the connection could no longer see its client's close. */
+  public void refuseWaitingCommand() {
+    if (current != null && current.hasAttempted && current.unblockingReply == null) {
+      current.unblockingReply = INPUT_FULL_ERROR;
+      connection.execute(connection::advance);
+    }
   }
 
   /** See {@link Connection#startBlocking}. */
@@ -94,13 +123,19 @@ public final class CommandBlocker {
     if (current == null || current.exchange != null) {
       return false;
     }
-    if (hasInputEnded || connection.getSession().isQuitting()) {
+    if (!hasInputEnded && !current.isInterrupted && !connection.getSession().isQuitting()) {
+      return current.startDueStep();
+    }
+    if (!hasInputEnded && (current.followsWrite || backend.isTransactionActive())) {
+      // After a close, the client could repeat that write, or lose its WATCH unawares.
+      boolean hasTimeout = current.hasAttempted && current.call.timeoutMillis() > 0;
+      current.endWithReply(hasTimeout ? Reply.NULL_ARRAY : CLOSING_ERROR);
+    } else {
       // The close tells the client that its command had no effect.
       connection.getSession().quit();
       close();
-      return true;
     }
-    return current.startDueStep();
+    return true;
   }
 
   /** Ends the blocking, if there is any. */
@@ -115,6 +150,8 @@ public final class CommandBlocker {
     private final TaskLoop loop = new NettyTaskLoop(connection.getLoop().getEventLoop());
     private final long startNanos = loop.getNanos();
     private final Reservation reservation = createReservation();
+    private final BlockingAttempts attempts = connection.getContext().blockingAttempts();
+    private final boolean followsWrite = burst.hasPipelineWrite();
     private final Waiter waiter;
     private BlockingCall call;
     private CommandId commandId = CommandId.UNKNOWN;
@@ -130,6 +167,8 @@ public final class CommandBlocker {
     private long nextCheckNanos = startNanos;
     private boolean hasAttempted;
     private boolean isWoken;
+    private boolean isInterrupted;
+    private boolean isWaiterClosed;
 
     BlockedCommand(BlockingCall call, Waiter.Factory factory) {
       this.call = call;
@@ -137,8 +176,16 @@ public final class CommandBlocker {
     }
 
     Exchange selectFirstStep(Exchange attempt) {
-      step = call.hasRelativeIds() ? Step.CHECK : Step.ATTEMPT;
-      exchange = step == Step.CHECK ? createCheck() : attempt;
+      step =
+          call.hasRelativeIds()
+              ? Step.CHECK
+              : attempts.tryStartAttempt() ? Step.ATTEMPT : Step.SLEEP;
+      exchange =
+          switch (step) {
+            case CHECK -> createCheck();
+            case ATTEMPT -> attempt;
+            case SLEEP -> Exchange.ofReply(Reply.NULL);
+          };
       return exchange;
     }
 
@@ -147,12 +194,15 @@ public final class CommandBlocker {
       exchange = null;
       if (step == Step.CHECK) {
         step = processCheck(reply) || !hasAttempted ? Step.ATTEMPT : Step.SLEEP;
-      } else if (reply instanceof Reply.Null) {
+      } else if (step == Step.ATTEMPT) {
+        boolean isNil = reply instanceof Reply.Null;
+        attempts.finishAttempt(!isNil && call.spec().isWrite(), loop.getNanos());
+        if (!isNil) {
+          close();
+          return false;
+        }
         hasAttempted = true;
         step = Step.SLEEP;
-      } else {
-        close();
-        return false;
       }
       reservation.forceResize(CommandSizes.estimateHeapBytes(call.words()));
       // The back end may be in the middle of an operation.
@@ -180,9 +230,14 @@ public final class CommandBlocker {
     }
 
     boolean startDueStep() {
-      if (step == Step.ATTEMPT) {
+      if (step == Step.ATTEMPT && attempts.tryStartAttempt()) {
         startStep(backend.interpretCommand(call.words()));
         return true;
+      }
+      if (attempts.isSuspended()) {
+        step = Step.SLEEP;
+        closeWaiter(); // The next waiter, in another process, goes first.
+        return false;
       }
       long nowNanos = loop.getNanos();
       long remainingNanos =
@@ -190,8 +245,7 @@ public final class CommandBlocker {
               ? Long.MAX_VALUE
               : TimeUnit.MILLISECONDS.toNanos(call.timeoutMillis()) - (nowNanos - startNanos);
       if (unblockingReply != null || remainingNanos <= 0) {
-        close();
-        startStep(Exchange.ofReply(Objects.requireNonNullElse(unblockingReply, Reply.NULL_ARRAY)));
+        endWithReply(Objects.requireNonNullElse(unblockingReply, Reply.NULL_ARRAY));
         return true;
       }
       if (isWoken || nowNanos - nextCheckNanos >= 0) {
@@ -206,11 +260,31 @@ public final class CommandBlocker {
       return false;
     }
 
+    /** A write that fails stops the later ones, like any other. */
+    void endWithReply(Reply reply) {
+      close();
+      boolean isRefusal =
+          call.spec().isWrite()
+              && (reply.equals(CLOSING_ERROR) || reply.equals(INPUT_FULL_ERROR))
+              && !connection.getSession().isQuitting();
+      startStep(isRefusal ? Exchange.ofRefusal(reply) : Exchange.ofReply(reply));
+    }
+
     void release() {
+      if (exchange != null && step == Step.ATTEMPT) {
+        attempts.finishAttempt(false, loop.getNanos());
+      }
       cancelTimer();
-      waiter.close();
+      closeWaiter();
       reservation.release();
       connection.getContext().sessions().removeBlockedSession(connection.getSession());
+    }
+
+    private void closeWaiter() {
+      if (!isWaiterClosed) {
+        isWaiterClosed = true;
+        waiter.close();
+      }
     }
 
     private Exchange createCheck() {

@@ -33,14 +33,20 @@ public final class FlowControl {
     int queuedCount = writer.getQueuedCount();
     return !session.isAuthenticated()
         ? writer.isIdle()
-        : queuedCount < MAX_QUEUED_COUNT && countLimit.hasCapacity(queuedCount);
+        : queuedCount < MAX_QUEUED_COUNT
+            && countLimit.hasCapacity(queuedCount)
+            && !writer.hasPendingBarrier();
   }
 
-  /** Updates the reservation, and reads from the socket only while no received bytes wait. */
-  public void applyLimits() {
+  /**
+   * Updates the reservation. Unless {@code readsAhead}, it reads from the socket only while no
+   * received bytes wait.
+   */
+  public void applyLimits(boolean readsAhead) {
     reservedCount = countLimit.updateReservation(reservedCount, writer.getQueuedCount());
-    if (channel.config().isAutoRead() == reader.hasInput()) {
-      channel.config().setAutoRead(!reader.hasInput());
+    boolean mayRead = readsAhead || !reader.hasInput();
+    if (channel.config().isAutoRead() != mayRead) {
+      channel.config().setAutoRead(mayRead);
     }
   }
 

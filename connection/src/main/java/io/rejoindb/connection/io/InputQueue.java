@@ -59,6 +59,12 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
     return isReserved || capacityBytes <= 2 * MAX_BUFFER_BYTES;
   }
 
+  /** Reserves a further read until {@link #trimReservation}. Returns false beyond the budget. */
+  public boolean tryReserveRead() {
+    return capacityBytes <= MIN_BUFFER_BYTES
+        || reservation.tryResize(capacityBytes + Math.min(capacityBytes, MAX_BUFFER_BYTES));
+  }
+
   public boolean isEmpty() {
     return buffers.isEmpty();
   }

@@ -26,6 +26,7 @@ public final class OutputQueue {
   private long encodedBytes;
   private long unflushedBytes;
   private boolean hasUnflushedChunk;
+  private boolean isExhausted;
 
   /**
    * Creates an empty queue.
@@ -45,6 +46,11 @@ public final class OutputQueue {
 
   public boolean isEmpty() {
     return reservation.getBytes() == 0;
+  }
+
+  /** Returns whether the budget has refused a chunk, and the socket has taken none since. */
+  public boolean isExhausted() {
+    return isExhausted;
   }
 
   /** Returns the bytes of replies that were encoded since the last call. */
@@ -77,6 +83,7 @@ public final class OutputQueue {
         return channel.alloc().ioBuffer(bytes, bytes);
       }
       if (unsentBytes > 0) {
+        isExhausted = true;
         return null;
       }
     }
@@ -95,6 +102,7 @@ public final class OutputQueue {
     boolean isSynchronous = write.isDone();
     write.addListener(_ -> {
       reservation.forceResize(reservation.getBytes() - capacity);
+      isExhausted = false;
       if (!isSynchronous) {
         onSent.run();
       }

@@ -107,6 +107,11 @@ public final class ReplyWriter implements PendingReplies {
     return isReplyStarted || isPushStarted;
   }
 
+  /** See {@link Exchange#ofBarrier}. */
+  boolean hasPendingBarrier() {
+    return !exchanges.isEmpty() && exchanges.getLast().isPendingBarrier();
+  }
+
   public boolean hasStreamedReply() {
     return exchanges.stream()
         .anyMatch(each -> each instanceof RequestExchange request && request.hasStreamedReply());

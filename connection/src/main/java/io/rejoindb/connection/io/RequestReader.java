@@ -73,6 +73,11 @@ public final class RequestReader implements PendingInput {
     return !hasInput() && !decoder.hasPartialRequest();
   }
 
+  /** Returns whether received bytes wait, and the budget has no room for more. */
+  public boolean isInputFull() {
+    return hasInput() && !input.tryReserveRead();
+  }
+
   /** Returns the memory that the request which is being decoded has declared so far. */
   public long getPartialRequestBytes() {
     return reservation.getBytes();
@@ -88,7 +93,12 @@ public final class RequestReader implements PendingInput {
    * allowance.
    */
   public void endWaitForMemory() {
-    isWaitOver = !backend.getTransaction().tryRefuse(OVERLOAD_ERROR);
+    isWaitOver = !tryRefuseTransaction();
+  }
+
+  /** Frees the memory of the transaction, whose {@code EXEC} then fails. Returns false if none. */
+  public boolean tryRefuseTransaction() {
+    return backend.getTransaction().tryRefuse(OVERLOAD_ERROR);
   }
 
   /** Returns whether an incomplete request holds memory of the pool, and waits for the client. */

@@ -16,6 +16,7 @@ public final class StallMonitor {
   private final RequestReader reader;
   private final ReplyWriter writer;
   private final OutputQueue output;
+  private final InputBurst burst;
   private int blockingCheckCount;
 
   public StallMonitor(
@@ -23,12 +24,14 @@ public final class StallMonitor {
       ClientSession session,
       RequestReader reader,
       ReplyWriter writer,
-      OutputQueue output) {
+      OutputQueue output,
+      InputBurst burst) {
     this.context = context;
     this.session = session;
     this.reader = reader;
     this.writer = writer;
     this.output = output;
+    this.burst = burst;
   }
 
   /** Restarts the time for which the connection may keep others waiting for its overcommit. */
@@ -67,6 +70,11 @@ public final class StallMonitor {
         || (holdsMemory && timeoutCount > 0 && context.memoryBudget().isScarce())
         || (timeoutCount >= TIMEOUTS_PER_SNAPSHOT
             && isWaitingForClient
-            && writer.hasStreamedReply());
+            && (writer.hasStreamedReply() || isReadPipelineStalled()));
+  }
+
+  /** The client may be blocked in its send. With writes, it could repeat them after a close. */
+  private boolean isReadPipelineStalled() {
+    return output.isExhausted() && reader.isInputFull() && !burst.hasPipelineWrite();
   }
 }

@@ -14,7 +14,10 @@ public interface ManagedConnection {
   /** Like {@link #closeWithErrors}, if the connection's password has been removed. */
   void closeIfRevoked();
 
-  /** Closes the connection if it has sent all replies and has been silent for {@code idleNanos}. */
+  /**
+   * Closes the connection if it has sent all replies, has no transaction, and has been silent for
+   * {@code idleNanos}. It ends a blocked command first.
+   */
   void closeIfIdleFor(long idleNanos);
 
   /** Like {@link #closeWithErrors}, once no pipeline is arriving that a close would repeat. */

@@ -21,6 +21,7 @@ public record ConnectionContext(
     MemoryBudget memoryBudget,
     RequestCountLimit requestCountLimit,
     SessionRegistry sessions,
+    BlockingAttempts blockingAttempts,
     ScriptSources scripts,
     AuditLog auditLog) {
   /** {@code auditOutput} must not block. */
@@ -38,6 +39,7 @@ public record ConnectionContext(
         new MemoryBudget(options.memoryBudgetBytes()),
         new RequestCountLimit(),
         new SessionRegistry(loops),
+        new BlockingAttempts(),
         new ScriptSources(options.memoryBudgetBytes() / 16),
         new AuditLog(auditOutput, loops.getCoreLoop().getEventLoop()));
   }

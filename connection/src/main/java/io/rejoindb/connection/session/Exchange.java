@@ -42,6 +42,7 @@ public class Exchange {
   private long localReplyBytes;
   private boolean isRefusal;
   private boolean isOrdered = true;
+  private boolean isBarrier;
   private long sequenceNumber;
 
   Exchange(@Nullable ReplyMapper replyMapper) {
@@ -72,6 +73,13 @@ public class Exchange {
   public static Exchange ofOrderedReply(Supplier<CompletableFuture<Reply>> futureReply) {
     Exchange exchange = new Exchange(null);
     exchange.futureReply = futureReply;
+    return exchange;
+  }
+
+  /** Like {@link #ofOrderedReply}, and no later command is decoded until the reply is known. */
+  public static Exchange ofBarrier(Supplier<CompletableFuture<Reply>> futureReply) {
+    Exchange exchange = ofOrderedReply(futureReply);
+    exchange.isBarrier = true;
     return exchange;
   }
 
@@ -110,6 +118,11 @@ public class Exchange {
   /** Releases {@code memory}, as soon as no other thread uses the command. */
   protected void releaseMemory(Reservation memory) {
     memory.release();
+  }
+
+  /** Returns whether the later commands must wait for this one. */
+  public final boolean isPendingBarrier() {
+    return isBarrier && reply == null;
   }
 
   /** Returns whether a future reply must wait for the earlier exchanges. */

@@ -69,6 +69,11 @@ public final class Transaction<C> {
     return queue != null;
   }
 
+  /** Returns whether it is open, watches keys, or has been refused. */
+  public boolean isActive() {
+    return isOpen() || executor.getWatchedBytes() > 0 || isRefused();
+  }
+
   /**
    * Takes from {@code commandReservation} what the last command has added to the queue or the
    * watched keys, or gives it what that command has removed, as {@code EXEC} does.

@@ -25,7 +25,7 @@ class ReplyWriterTest {
         new ReplyWriter(
             channel,
             new FakeBackend(null),
-            new CommandBlocker(null, null, _ -> {}),
+            new CommandBlocker(null, null, null, _ -> {}),
             new PushQueue(session.getMemory().replies()),
             output,
             _ -> {},

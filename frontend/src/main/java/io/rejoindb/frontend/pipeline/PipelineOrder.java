@@ -84,7 +84,6 @@ public final class PipelineOrder {
   private final RequestSequence sequence;
   private final Client client;
   private final PauseDetector pauses;
-  private final InputBurst burst;
   private final ProtocolAbort abort;
   private final ResendDetector resends;
   private final BlockedCalls blockedCalls;
@@ -113,7 +112,6 @@ public final class PipelineOrder {
     this.sequence = sequence;
     this.client = client;
     pauses = new PauseDetector(connection, sequence, this::onCheck);
-    burst = new InputBurst(connection);
     abort = new ProtocolAbort(connection);
     probe = new BoundaryProbe(client::redirectToSelf);
     this.resends = resends;
@@ -125,16 +123,15 @@ public final class PipelineOrder {
     return state.isWithholding();
   }
 
-  public void recordInput(int byteCount) {
+  public void recordInput() {
     hasReceivedTransaction = hasReceivedTransaction && !connection.getInput().isBetweenRequests();
     pauses.recordInput();
-    burst.recordInput(byteCount);
   }
 
   /** Returns whether the client may be sending a call that it would repeat after a close. */
   public boolean mayBeReceivingCall() {
     return getRefusalEnd() == RefusalEnd.NEXT_CALL
-        && (!connection.getInput().isBetweenRequests() || !burst.isSmall());
+        && (!connection.getInput().isBetweenRequests() || !connection.isInputBurstSmall());
   }
 
   /**

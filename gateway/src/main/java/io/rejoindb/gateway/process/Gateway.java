@@ -127,10 +127,18 @@ final class Gateway {
     return listener;
   }
 
-  /** Closes each connection after the replies to the requests that it has started. */
+  /**
+   * Closes each connection after the replies to the requests that it has started. It first waits
+   * for the elements that blocking commands are taking, so the port must stay open until it
+   * returns.
+   */
   CompletableFuture<Boolean> drainConnections() {
     isStopping = true;
-    return port.drain(options.timeout().plus(DRAIN_MARGIN), () -> false);
+    long startNanos = context.getNanos();
+    port.suspendBlockingCommands(options.timeout()).join();
+    return port.drain(
+        options.timeout().plus(DRAIN_MARGIN).minusNanos(context.getNanos() - startNanos),
+        () -> false);
   }
 
   /** Returns whether the file has changed, or throws a {@link ConfigException}. */
@@ -157,7 +165,7 @@ final class Gateway {
 
   private Backend createBackend(Connection connection) {
     LoopEngines engines = requireNonNull(enginesByLoop.get(connection.getLoop().getEventLoop()));
-    return new GatewayBackend(connection, engines, settings, messageHub, () -> isStopping);
+    return new GatewayBackend(connection, engines, settings, messageHub, port::isDraining);
   }
 
   /** The gateway has no password of its own, so its clients need one if a replica does. */

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * the connection refuses writes after a failed one. RESP cannot tell when the client has read that
  * error, so only a new connection ends the refusal.
  *
- * <p>The close avoids the middle of a pipeline, because some libraries would repeat all of it.
+ * <p>The close avoids the middle of a pipeline, because some libraries would repeat all of it. It
+ * waits for the end of a transaction or a blocked command.
  */
 final class ConnectionDrainer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -32,10 +33,13 @@ final class ConnectionDrainer {
     hasRecentInput = true;
   }
 
+  /** Must be called after each pass, which then closes an overdue connection. */
   void closeWhenDrained() {
     if (!isStarted) {
       isStarted = true;
       scheduleCheck();
+    } else if (checkCount >= MAX_IDLE_CHECK_COUNT && connection.isAtCloseBoundary()) {
+      connection.getSession().quit();
     }
   }
 
@@ -49,8 +53,8 @@ final class ConnectionDrainer {
       return;
     }
     boolean isIdle = !hasRecentInput && connection.getReplies().isIdle();
-    if (connection.getInput().isBetweenRequests()
-        && (isIdle || ++checkCount >= MAX_IDLE_CHECK_COUNT)) {
+    checkCount = Math.min(checkCount + 1, MAX_IDLE_CHECK_COUNT);
+    if (connection.isAtCloseBoundary() && (isIdle || checkCount == MAX_IDLE_CHECK_COUNT)) {
       connection.getSession().quit();
       connection.advance();
     } else {

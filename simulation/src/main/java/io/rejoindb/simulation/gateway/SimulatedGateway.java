@@ -42,7 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway with one event loop. It never stops, and its clock is exact. */
+/** A gateway with one event loop. Its clock is exact. */
 final class SimulatedGateway implements LoopHost, EngineHost {
   private static final long MAX_WAKE_UP_DELAY = 50 * MICROSECOND;
   private static final long MEMORY_BUDGET_BYTES = 64 << 20;
@@ -85,7 +85,7 @@ final class SimulatedGateway implements LoopHost, EngineHost {
             context,
             _ -> {},
             connection ->
-                new GatewayBackend(connection, engines, settings, messageHub, () -> false));
+                new GatewayBackend(connection, engines, settings, messageHub, this::isDraining));
   }
 
   /** Returns two gateways whose requests never time out. */
@@ -119,6 +119,16 @@ final class SimulatedGateway implements LoopHost, EngineHost {
             });
     eventLoop.register(channel).addListener(_ -> port.addChannel(channel));
     return channel;
+  }
+
+  /** Starts what SIGTERM starts. The future completes when all connections are closed. */
+  CompletableFuture<Boolean> stop(Duration timeout) {
+    return port.suspendBlockingCommands(timeout).thenCompose(_ -> port.drain(timeout, () -> false));
+  }
+
+  /** Returns whether a real gateway would have closed its port. */
+  boolean isDraining() {
+    return port.isDraining();
   }
 
   void requireReleasedResources() {

@@ -19,6 +19,7 @@ import io.rejoindb.simulation.gateway.IndexLoad;
 import io.rejoindb.simulation.gateway.LookupLoad;
 import io.rejoindb.simulation.gateway.MessageLoad;
 import io.rejoindb.simulation.gateway.ReplicaNetwork;
+import io.rejoindb.simulation.gateway.StopLoad;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
@@ -86,6 +87,7 @@ final class GatewayRun {
     runFaults(load::start, load::stopProducers);
     load.checkDeliveries();
     load.checkWaitOrder();
+    new StopLoad(environment, network).checkStop();
     return Verdict.CONVERGED;
   }
 

@@ -30,6 +30,10 @@ class BlockingMutationTest extends SeededMutationTest {
           a served waiter wakes no successor ~ WaitQueues ~ dueWaiters.add(queue.getFirst()); ~ {} ~ WaitersAreWoken
           the last waiter goes first ~ WaitQueues ~ .add(waiter); ~ .addFirst(waiter); ~ WaitersAreServedInOrder
           a reply after the timeout is dropped ~ CommandBlocker ~ reply instanceof Reply.Null ~ reply instanceof Reply.Null || (call.timeoutMillis() > 0 && loop.getNanos() - startNanos > call.timeoutMillis() * 1_000_000) ~ QueuesLoseNothing
+          a stop closes the port at once ~ BlockingAttempts ~ return runningCount == 0 && ~ return true || ~ StopLosesNoJob
+          a stop lets attempts start ~ BlockingAttempts ~ isSuspended = true; ~ {} ~ StopLosesNoJob|StopEnds
+          a stop cuts a blocked pipeline ~ CommandBlocker ~ current.followsWrite || ~ false || ~ StopCutsNoCall
+          a stop cuts a transaction ~ Backend ~ return getTransaction().isActive(); ~ return false; ~ StopCutsNoCall
           a delivery leaves the cursor ~ stream.ReadCommands ~ group.setCursor(cursor); ~ {} ~ QueuesDeliverOnceInOrder
           """)
   void randomLoadExposesMutant(

@@ -1,0 +1,13 @@
+# A closed connection stayed blocked, and took an element
+
+**Found by** an independent test of the limits.
+
+**How it showed.** A client sent `BLPOP` and 200 KB of writes, and closed. Half a minute later it popped a job.
+
+**Cause.** A connection stopped reading while input waited. The client's FIN was behind data that the full receive window held back.
+
+**Fix.** Once a blocking command has found nothing, the connection reads on within its share of the memory for input. Beyond that, the command gets `NOTAPPLIED overload:`, which stops the writes behind it. A close in its place could make a library repeat earlier writes.
+
+**Cost.** A blocked connection can hold up to 64 MiB of the memory for clients. While memory is scarce, a long pipeline behind a blocked command fails that command.
+
+**Test.** `BlockingCommandsTest.checkLongPipelines`, at a leader and at gateways.
