@@ -1,5 +1,7 @@
 package io.rejoindb.storage;
 
+import io.rejoindb.platform.disk.CorruptDataException;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.platform.disk.Disk;
@@ -21,6 +23,7 @@ final class ImageExport implements Closeable {
   private final StateStore.Factory stores;
   private final LogRetention retention;
   private final String directory;
+  private LogIndex minIndex = LogIndex.ZERO;
 
   ImageExport(Disk disk, StateStore.Factory stores, LogRetention retention, long exportNumber) {
     this.disk = disk;
@@ -39,12 +42,17 @@ final class ImageExport implements Closeable {
   }
 
   void createCheckpoint(StateStore store) throws IOException {
-    retention.pin(directory, store.getAppliedState().position().index().next());
+    minIndex = store.getAppliedState().position().index();
+    retention.pin(directory, minIndex.next());
     store.checkpoint(directory);
   }
 
   void verifyCheckpoint(Predicate<String> isExcluded) throws IOException {
-    stores.verifyExcept(disk, directory, isExcluded);
+    LogIndex index = stores.verifyExcept(disk, directory, isExcluded).position().index();
+    if (minIndex.isAfter(index)) {
+      throw new CorruptDataException(
+          "the store's metadata ends at entry %s, before the applied entry %s".formatted(index, minIndex));
+    }
   }
 
   /** Returns the image of the checkpoint. Closing it closes this export. */

@@ -14,10 +14,12 @@ public final class BlobCollectionTuner {
   private static final int MAX_CUTOFF_PERCENT = 25;
 
   private final RocksDB database;
+  private final OptionsUpdater optionsUpdater;
   private int cutoffPercent;
   private boolean isCollectingAll;
 
-  public BlobCollectionTuner(RocksDB database) {
+  public BlobCollectionTuner(RocksDB database, OptionsUpdater optionsUpdater) {
+    this.optionsUpdater = optionsUpdater;
     this.database = database;
   }
 
@@ -37,15 +39,15 @@ public final class BlobCollectionTuner {
           isCollectingAll
               ? 100
               : Math.clamp(garbagePercent - TOLERATED_GARBAGE_PERCENT, 0, MAX_CUTOFF_PERCENT);
-      if (targetPercent != cutoffPercent) {
+      if (targetPercent != cutoffPercent && optionsUpdater.tryUpdate(() ->
         database.setOptions(
             MutableColumnFamilyOptions.builder()
                 .setBlobGarbageCollectionAgeCutoff(targetPercent / 100.0)
-                .build());
+                .build()))) {
         cutoffPercent = targetPercent;
       }
     } catch (RocksDBException _) {
-      // Only saving the options file can fail. The next write reports a disk that is full or bad.
+      // These properties always exist.
     }
   }
 }

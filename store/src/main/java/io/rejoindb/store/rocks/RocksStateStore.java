@@ -1,5 +1,6 @@
 package io.rejoindb.store.rocks;
 
+import io.rejoindb.store.files.OptionsUpdater;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.DataEntry;
@@ -76,6 +77,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   private final RowSource source;
   private final StoreListener listener;
   private final DigestRegistry digests;
+  private final OptionsUpdater optionsUpdater;
   private final WriteRateTuner tuner;
   private final StoreCompactor compactor;
   private final BatchWriter writer;
@@ -108,7 +110,8 @@ public final class RocksStateStore implements StateStore, RowStore {
     writer = new BatchWriter(database);
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
-    tuner = new WriteRateTuner(database, options.getPacer(), options.getMemory());
+    optionsUpdater = new OptionsUpdater(database, writer::checkWritable);
+    tuner = new WriteRateTuner(database, options.getPacer(), optionsUpdater, options.getMemory());
     visibleSequence = new AtomicLong(database.getLatestSequenceNumber());
     compactor = new StoreCompactor(database, this, tuner.getBlobCollection(), digests, listener);
   }
@@ -186,7 +189,11 @@ public final class RocksStateStore implements StateStore, RowStore {
     listener.onEntriesWritten(entries);
     appliedRow = nextRow;
     listener.onApplied();
-    tuner.recordWrite(encoded.length);
+    try {
+      tuner.recordWrite(encoded.length);
+    } catch (RocksDBException failure) {
+      throw RocksFailures.translate(failure);
+    }
   }
 
   void validateRows(boolean isGroupStateNew) throws IOException {
@@ -402,9 +409,9 @@ public final class RocksStateStore implements StateStore, RowStore {
     }
   }
 
-  /** See {@link BatchWriter#checkWritable}. */
-  void checkWritable() throws RocksDBException {
-    writer.checkWritable();
+  /** See {@link OptionsUpdater#resumeDeletions}. */
+  void resumeDeletions() throws RocksDBException {
+    optionsUpdater.resumeDeletions();
   }
 
   @Override
@@ -413,7 +420,7 @@ public final class RocksStateStore implements StateStore, RowStore {
         new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
       // Requests repeat until the flush ends. Each would seal a memtable, until writes stop.
       if (database.getLongProperty("rocksdb.num-immutable-mem-table") == 0) {
-        checkWritable();
+        writer.checkWritable();
         database.flush(flushOptions);
       }
     } catch (RocksDBException failure) {
@@ -428,7 +435,7 @@ public final class RocksStateStore implements StateStore, RowStore {
   public void checkpoint(String directory) throws IOException {
     CurrentFileVerifier.verifyFile(Path.of(database.getName()));
     try (Checkpoint checkpoint = Checkpoint.create(database)) {
-      checkWritable();
+      writer.checkWritable();
       checkpoint.createCheckpoint(pathResolver.apply(directory).toString());
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);

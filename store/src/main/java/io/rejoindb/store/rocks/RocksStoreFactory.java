@@ -1,5 +1,7 @@
 package io.rejoindb.store.rocks;
 
+import java.nio.file.Files;
+import io.rejoindb.store.files.TornManifest;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.platform.disk.CorruptDataException;
@@ -78,6 +80,9 @@ public final class RocksStoreFactory implements StateStore.Factory {
     hasDatabase(disk, directory);
     LocalDisk localDisk = (LocalDisk) disk;
     try {
+      return open(new RocksOptions(memory), localDisk::resolve, directory);
+    } catch (CorruptDataException corruption) {
+      requireTornManifest(localDisk.resolve(directory), corruption).truncateFile();
       return open(new RocksOptions(memory), localDisk::resolve, directory);
     } catch (IOException failure) {
       if (!RocksFailures.isUnclassified(failure)) {
@@ -221,10 +226,35 @@ public final class RocksStoreFactory implements StateStore.Factory {
   /** Opens the closed store in {@code directory} read-only for {@code reader}. */
   private static <T> T readDatabase(LocalDisk disk, String directory, DatabaseReader<T> reader)
       throws IOException {
+    Path path = disk.resolve(directory);
+    try {
+      return readDatabase(path, reader);
+    } catch (CorruptDataException corruption) {
+      TornManifest manifest = requireTornManifest(path, corruption);
+      Path linkDirectory = Files.createTempDirectory("rejoindb-store-");
+      try {
+        manifest.linkRepairedStore(linkDirectory);
+        return readDatabase(linkDirectory, reader);
+      } finally {
+        TornManifest.deleteLinkedStore(linkDirectory);
+      }
+    }
+  }
+
+  /** Throws {@code corruption} unless a torn manifest can explain it. */
+  private static TornManifest requireTornManifest(Path path, CorruptDataException corruption)
+      throws IOException {
+    TornManifest manifest = TornManifest.find(path);
+    if (manifest == null) {
+      throw corruption;
+    }
+    return manifest;
+  }
+
+  private static <T> T readDatabase(Path path, DatabaseReader<T> reader) throws IOException {
     RocksDB.loadLibrary();
     try (RocksOptions options = new RocksOptions(MemoryPlan.OFFLINE);
-        RocksDB database =
-            RocksDB.openReadOnly(options.getOptions(), disk.resolve(directory).toString())) {
+        RocksDB database = RocksDB.openReadOnly(options.getOptions(), path.toString())) {
       return reader.readResult(database);
     } catch (RocksDBException failure) {
       throw RocksFailures.translate(failure);

@@ -151,7 +151,7 @@ final class StoreCompactor {
 
   void compactIfDue() {
     try {
-      store.checkWritable();
+      store.resumeDeletions();
       long sizeBytes = store.getSizeBytes();
       long keyCount = readKeyCount();
       long peakCount = peakKeyCount.accumulateAndGet(keyCount, Math::max);

@@ -1,5 +1,6 @@
 package io.rejoindb.store.rocks;
 
+import io.rejoindb.store.files.OptionsUpdater;
 import io.rejoindb.store.files.BackgroundIoPacer;
 import io.rejoindb.store.files.BlobCollectionTuner;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Sizes the memtable to a few seconds of writes, so that the store is small while it is nearly idle
- * and flushes large files while it is hot. Confined to the apply thread.
+ * and flushes large files while it is hot. It also lifts the limits on background work while level 0
+ * has a backlog. Confined to the apply thread.
  */
 final class WriteRateTuner {
   private static final int MEMTABLE_SECONDS = 8;
@@ -36,33 +38,51 @@ final class WriteRateTuner {
 
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /**
+   * Range deletions cause many flushes for few bytes, and a compaction of the whole store can occupy
+   * the only thread. RocksDB slows writes at 40 files, and stops them at 60.
+   */
+  private static final int BACKLOG_LEVEL0_FILE_COUNT = 10;
+
+  private static final long BACKLOG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final RocksDB database;
+  private final OptionsUpdater optionsUpdater;
   private final BackgroundIoPacer pacer;
   private final BlobCollectionTuner blobCollection;
   private final long totalMemtableBytes;
   private long memtableBytes = RocksOptions.MIN_MEMTABLE_BYTES;
   private long windowStartNanos = System.nanoTime();
   private long windowBytes;
+  private long bytesPerSecond;
+  private long lastBacklogCheckNanos = windowStartNanos;
+  private boolean hasBacklog;
+  private int backgroundJobCount = RocksOptions.MIN_BACKGROUND_JOB_COUNT;
 
-  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer, MemoryPlan memory) {
+  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer, OptionsUpdater optionsUpdater, MemoryPlan memory) {
+    this.optionsUpdater = optionsUpdater;
     totalMemtableBytes = memory.memtableBytes();
     this.pacer = pacer;
     this.database = database;
-    blobCollection = new BlobCollectionTuner(database);
+    blobCollection = new BlobCollectionTuner(database, optionsUpdater);
   }
 
   BlobCollectionTuner getBlobCollection() {
     return blobCollection;
   }
 
-  void recordWrite(long length) {
+  void recordWrite(long length) throws RocksDBException {
     windowBytes += length;
     long nowNanos = System.nanoTime();
+    if (nowNanos - lastBacklogCheckNanos >= BACKLOG_CHECK_INTERVAL_NANOS) {
+      lastBacklogCheckNanos = nowNanos;
+      checkBacklog();
+    }
     long elapsedNanos = Math.max(1, nowNanos - windowStartNanos);
     if (windowBytes < memtableBytes && elapsedNanos < SHRINK_WINDOW_NANOS) {
       return;
     }
-    long bytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
+    bytesPerSecond = (long) (windowBytes * 1e9 / elapsedNanos);
     long targetBytes =
         Math.clamp(
             Long.highestOneBit(MEMTABLE_SECONDS * bytesPerSecond),
@@ -72,35 +92,58 @@ final class WriteRateTuner {
         || (targetBytes < memtableBytes && elapsedNanos >= SHRINK_WINDOW_NANOS)) {
       resizeMemtable(targetBytes);
     }
-    pacer.setWriteRate(bytesPerSecond);
+    updateBackgroundLimits();
     blobCollection.updateAgeCutoff();
     windowStartNanos = nowNanos;
     windowBytes = 0;
   }
 
+  private void checkBacklog() throws RocksDBException {
+    int fileCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+    int minFileCount =
+        hasBacklog ? RocksOptions.SMALL_LEVEL0_FILE_COUNT : BACKLOG_LEVEL0_FILE_COUNT;
+    if (hasBacklog != (fileCount >= minFileCount)) {
+      hasBacklog = !hasBacklog;
+      updateBackgroundLimits();
+    }
+  }
+
+  private void updateBackgroundLimits() {
+    if (hasBacklog) {
+      pacer.suspendPacing();
+    } else {
+      pacer.setWriteRate(bytesPerSecond);
+    }
+    int jobCount =
+        hasBacklog || memtableBytes >= HOT_MEMTABLE_BYTES
+            ? MAX_BACKGROUND_JOB_COUNT
+            : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
+    if (jobCount != backgroundJobCount
+        && optionsUpdater.tryUpdate(() ->
+            database.setDBOptions(
+                MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build()))) {
+      backgroundJobCount = jobCount;
+    }
+  }
+
   private void resizeMemtable(long targetBytes) {
-    boolean isHot = targetBytes >= HOT_MEMTABLE_BYTES;
-    int jobCount = isHot ? MAX_BACKGROUND_JOB_COUNT : RocksOptions.MIN_BACKGROUND_JOB_COUNT;
     // Once the memtable cannot grow, more files in level 0 keep the compactions few.
     boolean isLargest = targetBytes == totalMemtableBytes / MIN_MEMTABLE_COUNT;
     int level0FileCount =
         targetBytes <= MAX_SMALL_MEMTABLE_BYTES
             ? RocksOptions.SMALL_LEVEL0_FILE_COUNT
             : (isLargest ? 2 : 1) * RocksOptions.LEVEL0_FILE_COUNT;
-    try {
-      database.setOptions(
-          MutableColumnFamilyOptions.builder()
-              .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
-              .setArenaBlockSize(targetBytes / 8)
-              .setMaxWriteBufferNumber(
-                  (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
-              .setMaxBytesForLevelBase(MEMTABLES_PER_BASE_LEVEL * targetBytes)
-              .setLevel0FileNumCompactionTrigger(level0FileCount)
-              .build());
-      database.setDBOptions(MutableDBOptions.builder().setMaxBackgroundJobs(jobCount).build());
+    MutableColumnFamilyOptions options =
+        MutableColumnFamilyOptions.builder()
+            .setWriteBufferSize(RocksOptions.drawMemtableBytes(targetBytes))
+            .setArenaBlockSize(targetBytes / 8)
+            .setMaxWriteBufferNumber(
+                (int) Math.min(totalMemtableBytes / targetBytes, RocksOptions.MAX_MEMTABLE_COUNT))
+            .setMaxBytesForLevelBase(MEMTABLES_PER_BASE_LEVEL * targetBytes)
+            .setLevel0FileNumCompactionTrigger(level0FileCount)
+            .build();
+    if (optionsUpdater.tryUpdate(() -> database.setOptions(options))) {
       memtableBytes = targetBytes;
-    } catch (RocksDBException _) {
-      // Only saving the options file can fail. The next write reports a disk that is full or bad.
     }
   }
 }

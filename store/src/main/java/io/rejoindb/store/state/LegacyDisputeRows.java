@@ -1,5 +1,7 @@
 package io.rejoindb.store.state;
 
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
@@ -12,8 +14,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows in which formats 4 and 5 list the slots of which another group has a copy that may be
- * newer. A group that owns such slots counts as unconfirmed. Its first ballot deletes the rows.
+ * The rows that list the slots of which another group may have a newer copy. Formats 4 and 5 write
+ * them in a claim, and later ones if a log has missed a ballot. A group that owns such slots counts
+ * as unconfirmed. Its next ballot deletes the rows.
  */
 public final class LegacyDisputeRows {
   /** A list of slot sets, each followed by an epoch. */
@@ -33,6 +36,19 @@ public final class LegacyDisputeRows {
           MetadataRow.ANNOUNCED_VERSION.createKey());
 
   private LegacyDisputeRows() {}
+
+  /** Returns the value of {@link #REPORTED_KEY} for one dispute. */
+  public static byte[] encodeReport(GroupId otherOwner, SlotSet slots) {
+    return Encoder.encode(
+        List.of(slots),
+        (out, disputes) ->
+            out.writeList(
+                disputes,
+                (_, disputed) -> {
+                  out.writeInt(otherOwner.value());
+                  out.writeList(disputed.ranges(), OwnershipRows::encodeRange);
+                }));
+  }
 
   public static SlotSet readSlots(RowReader rows) {
     return decodeSlots(rows.getValue(STORED_KEY), rows.getValue(REPORTED_KEY));

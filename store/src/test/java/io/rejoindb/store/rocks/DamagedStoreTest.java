@@ -1,5 +1,9 @@
 package io.rejoindb.store.rocks;
 
+import io.rejoindb.storage.DonorVolume;
+import java.util.Arrays;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,12 +77,17 @@ class DamagedStoreTest {
     }
   }
 
-  @Test
-  void filesThatATruncatedManifestOmitsAreSetAside() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatATruncatedManifestOmitsAreSetAside(boolean isTorn) throws IOException {
     try (Log log = Log.open(disk, "data-1/log", StorageOptions.DEFAULT.log(), 1)) {
       log.restartAt(POSITION);
     }
-    truncateFile(findFile("MANIFEST"), manifestBytesBeforeFlush);
+    if (isTorn) {
+      tearManifest(true);
+    } else {
+      truncateFile(findFile("MANIFEST"), manifestBytesBeforeFlush);
+    }
 
     VolumeFormatTest.openVolume(disk).close();
 
@@ -95,6 +104,54 @@ class DamagedStoreTest {
     try (Volume volume = VolumeFormatTest.openVolume(disk)) {
       assertThat(volume.getCorruptionFoundAtOpen()).isNull();
       assertThat(volume.getLogSummary().lastPosition()).isEqualTo(POSITION);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tornManifestIsNoDamageWhileTheLogHoldsTheEntries(boolean hasHeader) throws IOException {
+    tearManifest(hasHeader);
+    byte[] tornBytes = Files.readAllBytes(findFile("MANIFEST"));
+
+    DonorVolume donor = DonorVolume.open(disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
+    assertThat(donor.getLogSummary().lastPosition()).isEqualTo(POSITION);
+    assertThat(findFile("MANIFEST")).hasBinaryContent(tornBytes);
+    try (Volume volume = VolumeFormatTest.openVolume(disk)) {
+      assertThat(volume.getCorruptionFoundAtOpen()).isNull();
+      assertThat(volume.getLogSummary().lastPosition()).isEqualTo(POSITION);
+    }
+  }
+
+  @Test
+  void scrubFindsAManifestThatHasLostItsEnd() throws IOException {
+    try (Volume volume = VolumeFormatTest.openVolume(disk)) {
+      List<LogEntry> entries =
+          List.of(
+              new DataEntry(
+                  new LogPosition(POSITION.term(), POSITION.index().next()),
+                  EntryPayload.encodeChanges(GroupFormat.INITIAL, List.of())));
+      manifestBytesBeforeFlush = Files.size(findFile("MANIFEST"));
+      volume.appendEntries(entries);
+      volume.applyEntries(entries);
+      volume.getVerifier().scrubFiles(() -> false, new Random(1));
+      tearManifest(false);
+
+      assertThatThrownBy(() -> volume.getVerifier().scrubFiles(() -> false, new Random(1)))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  /** Replaces the flush's records by one of 1 KiB, of which one of two sectors is unwritten. */
+  private void tearManifest(boolean hasHeader) throws IOException {
+    int recordBytes = 1024;
+    int boundary = Math.floorMod(-manifestBytesBeforeFlush, 512);
+    ByteBuffer record = ByteBuffer.allocate(recordBytes).order(ByteOrder.LITTLE_ENDIAN);
+    Arrays.fill(record.array(), (byte) 1);
+    record.putChar(4, (char) (recordBytes - 7));
+    Arrays.fill(record.array(), hasHeader ? boundary : 0, hasHeader ? recordBytes : boundary, (byte) 0);
+    try (RandomAccessFile file = new RandomAccessFile(findFile("MANIFEST").toFile(), "rw")) {
+      file.seek(manifestBytesBeforeFlush);
+      file.write(record.array());
     }
   }
 
