@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Volumes on which the latest release has left a slot with two owners, each with a write of its
+ * Volumes on which release 0.2.0 has left a slot with two owners, each with a write of its
  * own.
  */
 @Execution(ExecutionMode.CONCURRENT)

@@ -13,8 +13,11 @@ final class Installation {
   /** Names the launcher of release 0.1.0. */
   static final String EARLIER_VARIABLE = "REJOINDB_EARLIER_LAUNCHER";
 
-  /** Names the launcher of the latest release. */
+  /** Names the launcher of release 0.2.0. */
   static final String PREVIOUS_VARIABLE = "REJOINDB_PREVIOUS_LAUNCHER";
+
+  /** Names the launcher of the latest release. */
+  static final String LATEST_VARIABLE = "REJOINDB_LATEST_LAUNCHER";
 
   private final Path link;
 

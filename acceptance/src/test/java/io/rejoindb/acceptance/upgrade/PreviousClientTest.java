@@ -1,5 +1,7 @@
 package io.rejoindb.acceptance.upgrade;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.acceptance.fixture.Cli;
@@ -11,19 +13,19 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The Java client of the latest release, against a cluster of this build. */
+/** The Java client of an earlier release, against a cluster of this build. */
 class PreviousClientTest {
   /** The key {@code b} has slot 3300, in group 0, and {@code a} has slot 15495, in group 1. */
   private static final List<String> KEYS = List.of("a", "b");
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
-  @Test
-  void writesDuringAndAfterSlotMoves() throws Exception {
-    Path launcher = Installation.getLauncherOf(Installation.PREVIOUS_VARIABLE);
+  @ParameterizedTest
+  @ValueSource(strings = {Installation.PREVIOUS_VARIABLE, Installation.LATEST_VARIABLE})
+  void writesDuringAndAfterSlotMoves(String launcherVariable) throws Exception {
+    Path launcher = Installation.getLauncherOf(launcherVariable);
     LocalCluster cluster =
         clusters.start(
             clusters.create(

@@ -1,5 +1,9 @@
 package io.rejoindb.acceptance.upgrade;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,15 +34,20 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Replaces the latest release by this build, one process at a time. {@code
- * REJOINDB_PREVIOUS_LAUNCHER} names its {@code rejoindb} script; CI sets it.
+ * Replaces a release by this build, one process at a time. An environment variable names its
+ * {@code rejoindb} script; CI sets them.
  */
+@ParameterizedClass
+@CsvSource({Installation.PREVIOUS_VARIABLE + ", 5", Installation.LATEST_VARIABLE + ", 6"})
 @Execution(ExecutionMode.CONCURRENT)
 class RollingUpgradeTest {
   private static final GroupId GROUP = new GroupId(0);
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 1);
 
   @RegisterExtension final Clusters clusters = new Clusters();
+
+  @Parameter(0) String launcherVariable;
+  @Parameter(1) int formatNumber;
 
   private Path previousLauncher;
   private Installation installation;
@@ -48,13 +57,13 @@ class RollingUpgradeTest {
 
   @BeforeEach
   void startPreviousRelease() throws Exception {
-    previousLauncher = Installation.getLauncherOf(Installation.PREVIOUS_VARIABLE);
+    previousLauncher = Installation.getLauncherOf(launcherVariable);
     installation = new Installation(clusters.createDirectory(), previousLauncher);
     cluster =
         clusters.start(
             clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER, installation.getLauncher()));
     client = clusters.connect(cluster);
-    assertThat(readFormat()).isEqualTo(GroupFormat.ENTRY_MARKS);
+    assertThat(readFormat()).isEqualTo(new GroupFormat(formatNumber));
   }
 
   @Test
@@ -66,13 +75,15 @@ class RollingUpgradeTest {
     SampleRecords beforeUpgrade = new SampleRecords(client, "before-upgrade");
     SampleRecords afterUpgrade = new SampleRecords(client, "after-upgrade");
 
+    List<GatewayLoad> gatewayLoads = startGatewayLoads();
+
     beforeUpgrade.writeAll();
     replaceEveryProcess(Cli.getLauncher().script());
     beforeUpgrade.assertIntact();
     afterUpgrade.writeAll();
     ChunkedSampleRecords largeRecords = new ChunkedSampleRecords(client, "large");
     largeRecords.writeAll();
-    assertThat(readFormat()).isEqualTo(GroupFormat.ENTRY_MARKS);
+    assertThat(readFormat()).isEqualTo(new GroupFormat(formatNumber));
     replaceEveryProcess(previousLauncher);
 
     beforeUpgrade.assertIntact();
@@ -88,6 +99,23 @@ class RollingUpgradeTest {
     largeRecords.assertIntact();
     load.verifyNoFailedRequest();
     previousLoad.verifyNoFailedRequest();
+    for (GatewayLoad gatewayLoad : gatewayLoads) {
+      gatewayLoad.verifyNoFailedRequest();
+    }
+  }
+
+  /** Uses a gateway of each build, if the release has collections. */
+  private List<GatewayLoad> startGatewayLoads() throws Exception {
+    List<GatewayLoad> loads = new ArrayList<>();
+    if (readFormat().isAtLeast(GroupFormat.V6)) {
+      for (Path launcher : List.of(Cli.getLauncher().script(), previousLauncher)) {
+        installation.selectLauncher(launcher);
+        loads.add(
+            clusters.closeLater(
+                new GatewayLoad(cluster.startGateway("--timeout=1m"), "gateway-" + loads.size())));
+      }
+    }
+    return loads;
   }
 
   /** Each count of upgraded processes gives the coordinators and the observers another mix. */

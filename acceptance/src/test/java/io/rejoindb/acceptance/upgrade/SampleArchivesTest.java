@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Execution(ExecutionMode.CONCURRENT)
 @ParameterizedClass
-@ValueSource(strings = {"ad7e6fde", "4e782122"})
+@ValueSource(strings = {"ad7e6fde", "4e782122", "0b347471"})
 class SampleArchivesTest {
   private static final Path SAMPLE_DIRECTORY = Cli.ROOT.resolve("acceptance/src/test/backups");
 

@@ -57,7 +57,7 @@ class SampleVolumesTest {
 
   /** The named commits wrote these themselves. */
   @ParameterizedTest
-  @ValueSource(strings = {"c4fbff9", "ad7e6fde", "4e782122"})
+  @ValueSource(strings = {"c4fbff9", "ad7e6fde", "4e782122", "0b347471"})
   void volumesOfAReleasedCommitOpenWhole(String commit) throws Exception {
     assertOpensWhole(ARCHIVE_DIRECTORY.resolve("commit-" + commit + ".zip"), true);
   }
@@ -93,7 +93,8 @@ class SampleVolumesTest {
         RELEASE_ARCHIVE_NAME,
         "cluster-format-4.zip",
         "commit-ad7e6fde.zip",
-        "commit-4e782122.zip"
+        "commit-4e782122.zip",
+"commit-0b347471.zip"
       })
   void checkedInBackupRestoresWhole(String archiveName) throws Exception {
     Path backups = clusters.createDirectory().resolve("backups");
