@@ -658,3 +658,8 @@ A second reader found both as strict: the wait only establishes the fault's prec
 In `swap_and_roll_back` and `hide_last_holder`, the write's first attempt goes to the leader, [so that no paused member becomes `ABSENT`](release-checks.md#the-audit).
 A second reader found the group's wait required, and no assertion weakened. The two faults no longer reach an `ABSENT` member by accident; the simulator's `DONATE_VOTER_BESIDE_ABSENT_MEMBER` has that case.
 That reader also found no harm in the events that `CoreDriver` defers, by reading.
+
+## An outdated `group-changes`
+
+Two independent scripts reject the fix. One needs a move to succeed while the source lacks the file, which is now refused. The other also requires a refusal before any contact, which is [impossible](bugs/outdated-group-changes-gives-two-owners.md).
+`OutdatedGroupChangesTest` replaces both, and has that requirement as an expected failure.

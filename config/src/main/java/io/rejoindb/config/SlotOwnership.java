@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision counts the changes within one history
  * @param assignments sorted and disjoint; they omit the slots that the group has never owned, or
  *     has lost in a ballot
- * @param aborts the latest moves that this group has aborted as their source, oldest first
+ * @param aborts the latest moves that this group has aborted as their source, oldest first, and
+ *     those since the last ballot of which a target may have a complete copy
  * @param needsConfirmation whether the group is in a new history, and serves nothing until a ballot
  *     has assigned its slots
  */
@@ -31,8 +31,12 @@ public record SlotOwnership(
     BallotState ballotState) {
   private static final int MAX_ABORT_COUNT = 16;
 
-  /** Why a move was aborted. */
-  public record Abort(UUID moveId, String reason) {}
+  /** Why a move was aborted. One without a {@code reason} is kept until the next ballot ends. */
+  public record Abort(UUID moveId, String reason) {
+    private boolean isKeptUntilBallot() {
+      return reason.isEmpty();
+    }
+  }
 
   public SlotOwnership {
     assignments = List.copyOf(assignments);
@@ -76,6 +80,17 @@ public record SlotOwnership(
             .map(SlotAssignment::epoch)
             .reduce(new SlotEpoch(ballotState.assignedNumber(), 0), SlotEpoch::max);
     return new SlotEpoch(highest.ballotNumber(), highest.moveNumber() + 1);
+  }
+
+  /**
+   * Returns whether it contradicts this confirmed state that {@code owner} has ever had a slot. A
+   * ballot lists a group in every log before it can get one, and no later ballot lowers the limit
+   * of the ids. So this log has lost that ballot, and may have lost releases.
+   */
+  public boolean isOutdatedByOwner(GroupId owner) {
+    return !needsConfirmation
+        && ballotState.hasAssignment()
+        && owner.value() >= ballotState.groups().idLimit();
   }
 
   /** Returns whether the group may release and acquire slots. */
@@ -203,11 +218,33 @@ public record SlotOwnership(
         revision + 1, assignments, updated, aborts, needsConfirmation, ballotState);
   }
 
-  public SlotOwnership withAbort(Abort abort) {
-    List<Abort> updated =
-        Stream.concat(
-                aborts.stream().skip(aborts.size() < MAX_ABORT_COUNT ? 0 : 1), Stream.of(abort))
-            .toList();
+  /**
+   * Returns a copy in which {@code move} is aborted. If it was ever frozen, its target may keep a
+   * complete copy, which a ballot must not prefer to this group's later writes.
+   */
+  public SlotOwnership withAbort(SlotMove move, String reason) {
+    List<Abort> updated = new ArrayList<>(aborts);
+    List<Abort> recentAborts = aborts.stream().filter(abort -> !abort.isKeptUntilBallot()).toList();
+    if (recentAborts.size() >= MAX_ABORT_COUNT) {
+      updated.remove(recentAborts.getFirst());
+    }
+    updated.add(new Abort(move.id(), reason));
+    if (move.freezeNumber() > 0) {
+      updated.add(new Abort(move.id(), ""));
+    }
+    return withoutMove(move.id()).withAborts(updated);
+  }
+
+  /**
+   * Returns a copy after the end of a ballot, whose number shows that all earlier moves have ended.
+   */
+  public SlotOwnership withBallotEnded(BallotState state) {
+    return withAborts(aborts.stream().filter(abort -> !abort.isKeptUntilBallot()).toList())
+        .withBallotState(state)
+        .withNeedsConfirmation(false);
+  }
+
+  private SlotOwnership withAborts(List<Abort> updated) {
     return new SlotOwnership(
         revision + 1, assignments, moves, updated, needsConfirmation, ballotState);
   }

@@ -132,9 +132,63 @@ class BallotTest {
     Outcome outcome =
         cluster.finishBallot(
             cluster.createCoordinator(
-                new BallotGoal(new GroupList(5, List.of()), 3, List.of(), Set.of())));
+                new BallotGoal(new GroupList(5, List.of()), 3, 0, List.of(), Set.of())));
 
     assertThat(((Outcome.Assigned) outcome).groups()).isEqualTo(GROUPS);
+  }
+
+  @Test
+  void additionThatACopiedFileCallsUnfinishedTakesPartIfNoLogIsConfirmed() {
+    Group added = cluster.addGroup();
+    cluster.assignSlots();
+    first.moveSlots(SLOTS, added);
+    List.of(first, second, third).forEach(Group::rebuildEmpty);
+
+    cluster.finishBallot(
+        cluster.createCoordinator(new BallotGoal(GROUPS, 3, 4, List.of(), Set.of())));
+
+    assertThat(first.getOwnership().getOwnedSlots().intersects(SLOTS)).isFalse();
+    assertThat(added.call("GET {t}")).isEqualTo("old");
+  }
+
+  @Test
+  void ballotWaitsForNoUnfinishedAdditionThatAConfirmedLogLacks() {
+    second.rebuildEmpty();
+
+    Outcome outcome =
+        cluster.finishBallot(
+            cluster.createCoordinator(new BallotGoal(GROUPS, 3, 5, List.of(), Set.of())));
+
+    assertThat(((Outcome.Assigned) outcome).groups()).isEqualTo(GROUPS);
+  }
+
+  @Test
+  void groupThatABallotConfirmedWithoutAnotherOwnerStopsAndKeepsItsCopy() {
+    List<Group> initialGroups = List.of(first, second, third);
+    List<Integer> entryCounts =
+        initialGroups.stream().map(group -> group.replica.log.size()).toList();
+    Group added = cluster.addGroup();
+    cluster.assignSlots();
+    first.moveSlots(SLOTS, added);
+    added.call("SET {t} new");
+    first.mover.stopIfOutdated(added.id);
+    assertThat(first.call("SET {s} v")).isEqualTo("OK");
+    initialGroups.forEach(group -> group.forceRecover(entryCounts.get(group.id.value())));
+    cluster.finishBallot(cluster.createCoordinator(BallotGoal.ofGroups(GROUPS)));
+
+    initialGroups.forEach(group -> group.mover.stopIfOutdated(added.id));
+    cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(first.call("GET {t}")).contains("NOTAPPLIED");
+    GroupList allGroups = new GroupList(4, List.of());
+    assertThat(cluster.finishBallot(cluster.createCoordinator(BallotGoal.ofGroups(allGroups))))
+        .isInstanceOf(Outcome.Conflict.class);
+    cluster.finishBallot(
+        cluster.createCoordinator(new BallotGoal(allGroups, 4, 0, List.of(), Set.of(first.id))));
+    first.replica.restartSession();
+    assertThat(first.call("SET {s} v")).isEqualTo("OK");
+    assertThat(first.call("GET {t}")).contains("MOVED");
+    assertThat(added.call("GET {t}")).isEqualTo("new");
   }
 
   @Test
@@ -143,7 +197,7 @@ class BallotTest {
     int entryCount = first.replica.log.size();
     cluster.finishBallot(
         cluster.createCoordinator(
-            new BallotGoal(GROUPS, 3, List.of(second.id, third.id), Set.of())));
+            new BallotGoal(GROUPS, 3, 0, List.of(second.id, third.id), Set.of())));
     assertThat(second.startMove(SLOTS, third).detail()).contains("group 2 was removed");
 
     first.forceRecover(entryCount);

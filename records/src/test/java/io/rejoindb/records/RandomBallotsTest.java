@@ -144,7 +144,7 @@ public class RandomBallotsTest {
           random.nextInt(6) == 0 && group.id.value() > 0 ? List.of(group.id) : List.of();
       coordinators.add(
           cluster.createCoordinator(
-              new BallotGoal(file, file.idLimit(), groupsToRemove, Set.of())));
+              new BallotGoal(file, file.idLimit(), 0, groupsToRemove, Set.of())));
       fileByCoordinator.put(coordinators.getLast(), file);
     }
 

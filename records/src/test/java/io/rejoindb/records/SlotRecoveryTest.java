@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forced recoveries that undo steps of a move, and the ballots after them. */
 class SlotRecoveryTest {
@@ -97,8 +99,9 @@ class SlotRecoveryTest {
     assertOnlyOwner(target, "new");
   }
 
-  @Test
-  void sourceThatHasAbortedIsNewerThanTheCompleteImport() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void sourceThatHasAbortedIsNewerThanTheCompleteImport(int laterAbortCount) {
     UUID moveId =
         cluster.startMoveAndHold(
             SLOTS, request -> request instanceof MoveRequest.Copy copy && copy.freezeNumber() > 0);
@@ -108,6 +111,12 @@ class SlotRecoveryTest {
     cluster.isHeld = _ -> true;
     cluster.<RequestResult>awaitResult(callback -> source.mover.abortMove(moveId, callback));
     source.call("SET {t} new");
+    cluster.isHeld =
+        message -> !(message.request() instanceof MoveRequest.Import start && start.isDryRun());
+    for (int count = 0; count < laterAbortCount; count++) {
+      UUID laterId = UUID.fromString(source.startMove(SlotSet.ofRange(0, 0), third).detail());
+      cluster.<RequestResult>awaitResult(callback -> source.mover.abortMove(laterId, callback));
+    }
     assertThat(target.getOwnership().moves().getFirst().step()).isEqualTo(SlotMove.Step.READY);
     source.forceRecover(source.replica.log.size());
 

@@ -67,6 +67,7 @@ final class SteppedCluster {
   double faultRate;
 
   private final long maxLoopWorkBytes;
+  private final GroupFormat initialFormat;
   private final List<Message> duplicates = new ArrayList<>();
 
   record Message(GroupId target, MoveRequest request, Consumer<MoveReply> callback) {}
@@ -81,14 +82,14 @@ final class SteppedCluster {
     Group(int number) {
       id = new GroupId(number);
       initialSlots = number == 0 ? SlotSet.ALL.ranges() : List.of();
-      startReplica(GroupFormat.LATEST);
+      startReplica(initialFormat);
       GroupSettings settings =
           new GroupSettings(
               MemoryGroup.SETTINGS.dimensions(),
               initialSlots,
               MemoryGroup.SETTINGS.tokenWindowMillis());
       replica.restartSession();
-      replica.service.requestGroupState(new GroupState(GroupFormat.LATEST, settings));
+      replica.service.requestGroupState(new GroupState(initialFormat, settings));
       replica.runUntilIdle();
     }
 
@@ -197,6 +198,11 @@ final class SteppedCluster {
   }
 
   SteppedCluster(int groupCount, long seed, long maxLoopWorkBytes) {
+    this(groupCount, seed, maxLoopWorkBytes, GroupFormat.LATEST);
+  }
+
+  SteppedCluster(int groupCount, long seed, long maxLoopWorkBytes, GroupFormat initialFormat) {
+    this.initialFormat = initialFormat;
     random = new Random(seed);
     this.maxLoopWorkBytes = maxLoopWorkBytes;
     IntStream.range(0, groupCount).forEach(number -> groups.add(new Group(number)));

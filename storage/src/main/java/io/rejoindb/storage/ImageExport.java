@@ -1,9 +1,9 @@
 package io.rejoindb.storage;
 
-import io.rejoindb.platform.disk.CorruptDataException;
-import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.HistoryId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
@@ -51,7 +51,8 @@ final class ImageExport implements Closeable {
     LogIndex index = stores.verifyExcept(disk, directory, isExcluded).position().index();
     if (minIndex.isAfter(index)) {
       throw new CorruptDataException(
-          "the store's metadata ends at entry %s, before the applied entry %s".formatted(index, minIndex));
+          "the store's metadata ends at entry %s, before the applied entry %s"
+              .formatted(index, minIndex));
     }
   }
 

@@ -34,6 +34,7 @@ public final class Gossip implements OutsideWatermarks {
   private final EventLoop coreLoop;
   private final GossipTraffic traffic = new GossipTraffic();
   private final Consumer<Consumer<SlotOwnership>> ownershipReader;
+  private final Consumer<GroupId> onUnlistedOwner;
   private final GossipAgent agent;
 
   /**
@@ -42,13 +43,16 @@ public final class Gossip implements OutsideWatermarks {
    * @param statusSupplier called on the core thread; returns null unless a core runs on this
    *     member's own volume
    * @param ownershipReader does {@link GossipHost#readOwnership}, but calls back on any thread
+   * @param onUnlistedOwner does {@link GossipHost#reportUnlistedOwner}
    */
   public Gossip(
       Topology topology,
       PeerConnector connector,
       EventLoop coreLoop,
       Supplier<@Nullable ReplicaStatus> statusSupplier,
-      Consumer<Consumer<SlotOwnership>> ownershipReader) {
+      Consumer<Consumer<SlotOwnership>> ownershipReader,
+      Consumer<GroupId> onUnlistedOwner) {
+    this.onUnlistedOwner = onUnlistedOwner;
     this.ownershipReader = ownershipReader;
     this.topology = topology;
     this.dimensions = topology.getLayout().getDimensions();
@@ -183,6 +187,11 @@ public final class Gossip implements OutsideWatermarks {
     public void readOwnership(Consumer<SlotOwnership> onConfirmed) {
       ownershipReader.accept(
           ownership -> schedule(Duration.ZERO, () -> onConfirmed.accept(ownership)));
+    }
+
+    @Override
+    public void reportUnlistedOwner(GroupId owner) {
+      onUnlistedOwner.accept(owner);
     }
 
     @Override

@@ -105,7 +105,8 @@ public final class GossipAgent implements OutsideWatermarks {
     outboundLinks.forEach(OutboundLink::close);
     outboundLinks =
         chosen.stream()
-            .map(neighbor -> new OutboundLink(topology, host, neighbor, this::openLink))
+            .map(neighbor ->
+                new OutboundLink(topology, host, neighbor, watermarkStore, this::openLink))
             .toList();
     for (int index = 0; index < outboundLinks.size(); index++) {
       host.schedule(
@@ -272,7 +273,7 @@ public final class GossipAgent implements OutsideWatermarks {
       watermarkStore.saveChanges();
     }
     if (tickCount % TICKS_PER_SAVE == 0) {
-      outboundLinks.forEach(OutboundLink::requestWatermarks);
+      outboundLinks.forEach(OutboundLink::exchangeWatermarks);
     }
     if (tickCount % TICKS_PER_HEARTBEAT == 0) {
       flood.sendHeartbeats();
@@ -288,6 +289,7 @@ public final class GossipAgent implements OutsideWatermarks {
     }
     if (!status.servedSeats().isEmpty()) {
       publishView(status);
+      topology.findUnlistedOwner().ifPresent(host::reportUnlistedOwner);
     }
   }
 

@@ -2,6 +2,7 @@ package io.rejoindb.topology;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -23,4 +24,7 @@ public interface GossipHost {
    * replica still leads. It never runs on any other replica.
    */
   default void readOwnership(Consumer<SlotOwnership> onConfirmed) {}
+
+  /** Tells a leader that its ownership seems to be {@link SlotOwnership#isOutdatedByOwner}. */
+  default void reportUnlistedOwner(GroupId owner) {}
 }

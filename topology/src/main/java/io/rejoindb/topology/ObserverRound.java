@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -35,6 +36,7 @@ final class ObserverRound {
   private final GroupId group;
   private final Observers observers;
   private final Observers countedObservers;
+  private final Optional<GroupId> unconfiguredObserver;
   private final WatermarkTable answers;
   private final List<GossipLink> links = new ArrayList<>();
   private final Map<MemberName, GroupId> answeredNames = new HashMap<>();
@@ -60,6 +62,7 @@ final class ObserverRound {
     this.answers = answers;
     this.onFinished = onFinished;
     this.group = topology.getOwnGroup();
+    this.unconfiguredObserver = topology.findUnconfiguredObserver();
     this.observers = Observers.choose(topology.getLayout(), group);
     this.countedObservers = observers.retainCreated(topology::isKnownToBeCreated);
   }
@@ -140,9 +143,10 @@ final class ObserverRound {
   private boolean hasQuorum() {
     ToIntFunction<GroupId> countAnswers =
         observerGroup -> Collections.frequency(answeredNames.values(), observerGroup);
-    return syncedWatermark == null
-        ? countedObservers.isReadQuorum(countAnswers)
-        : countedObservers.isWriteQuorum(countAnswers);
+    return unconfiguredObserver.isEmpty()
+        && (syncedWatermark == null
+            ? countedObservers.isReadQuorum(countAnswers)
+            : countedObservers.isWriteQuorum(countAnswers));
   }
 
   private void checkCompletion() {
@@ -162,6 +166,9 @@ final class ObserverRound {
   }
 
   private List<MemberName> listSilentObservers() {
+    if (unconfiguredObserver.isPresent()) {
+      return topology.getLayout().getMembers(unconfiguredObserver.get());
+    }
     return countedObservers.listSeats().stream()
         .flatMap(seat -> topology.listSeatNames(seat).stream())
         .filter(name -> !answeredNames.containsKey(name))

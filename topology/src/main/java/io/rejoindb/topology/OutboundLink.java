@@ -18,6 +18,7 @@ final class OutboundLink {
   private final Topology topology;
   private final GossipHost host;
   private final Neighbors.Position neighbor;
+  private final WatermarkStore watermarkStore;
   private final Consumer<GossipLink> onConnected;
 
   private @Nullable GossipLink link;
@@ -32,7 +33,9 @@ final class OutboundLink {
       Topology topology,
       GossipHost host,
       Neighbors.Position neighbor,
+      WatermarkStore watermarkStore,
       Consumer<GossipLink> onConnected) {
+    this.watermarkStore = watermarkStore;
     this.topology = topology;
     this.host = host;
     this.neighbor = neighbor;
@@ -73,11 +76,18 @@ final class OutboundLink {
     }
   }
 
-  /** Asks what the observer knows of this group, which a recovery may not have heard. */
-  void requestWatermarks() {
+  /**
+   * Asks what the observer knows of this group, which a recovery may not have heard, and tells it
+   * the same of its own: with an outdated layout, it does not ask.
+   */
+  void exchangeWatermarks() {
     GroupId group = topology.getOwnGroup();
     if (link != null && link.isWritable() && !neighbor.group().equals(group)) {
       link.send(new WatermarkRequest(group));
+      List<GroupWatermark> stored = watermarkStore.getForGroup(neighbor.group());
+      if (link != null && !stored.isEmpty()) {
+        link.send(new Watermarks(stored));
+      }
     }
   }
 
@@ -103,7 +113,7 @@ final class OutboundLink {
       retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
       onConnected.accept(connected);
       connected.addCloseListener(this::scheduleRetry);
-      requestWatermarks();
+      exchangeWatermarks();
     }
   }
 

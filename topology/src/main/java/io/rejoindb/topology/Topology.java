@@ -1,6 +1,7 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotEpoch;
@@ -135,6 +136,28 @@ public final class Topology {
   boolean isKnownToBeCreated(GroupId group) {
     return group.value() < layout.getDimensions().groupCount()
         || ownership.ballotState().groups().contains(group);
+  }
+
+  /**
+   * Returns a group that the log or gossip names and the layout lacks, if the layout has no
+   * observer that still exists. No quorum of those would intersect one of the current layout.
+   */
+  public Optional<GroupId> findUnconfiguredObserver() {
+    ClusterLayout current = layout;
+    GroupList logged = ownership.ballotState().groups();
+    return Math.max(getGroupIdLimit(), logged.idLimit()) > current.getGroupIdLimit()
+            && logged.removedGroups().containsAll(Observers.choose(current, ownGroup).groups())
+        ? Optional.of(new GroupId(current.getGroupIdLimit()))
+        : Optional.empty();
+  }
+
+  /** Returns a group that has had slots, although the applied ballot does not know it. */
+  Optional<GroupId> findUnlistedOwner() {
+    SlotOwnership applied = ownership;
+    return getViews().stream()
+        .filter(view -> applied.isOutdatedByOwner(view.group()) && !view.claims().isEmpty())
+        .map(GroupView::group)
+        .findFirst();
   }
 
   /** Takes the ownership that this replica has applied. Any thread may call it. */

@@ -135,6 +135,43 @@ class WatermarkSyncTest {
     assertThat(fetchWatermarks().hasQuorum()).isFalse();
   }
 
+  @Test
+  void aLayoutWithoutTheOnlyObserversIsNoQuorum() throws IOException {
+    attachFile(3, Runnable::run);
+    attachFile(4, Runnable::run);
+    network.advanceTime(Duration.ofSeconds(1));
+    Topology topology = replicas.getFirst().topology;
+    topology.refreshConfiguration(new ClusterLayout("orders", 1, 3, 0));
+
+    assertThat(syncWatermark(WATERMARK).hasQuorum()).isFalse();
+    assertThat(fetchWatermarks().awaitedObservers()).isEqualTo(LAYOUT.getMembers(new GroupId(1)));
+
+    topology.refreshConfiguration(LAYOUT);
+
+    assertThat(syncWatermark(WATERMARK).hasQuorum()).isTrue();
+  }
+
+  @Test
+  void observersTellTheirWatermarksToAMemberThatDoesNotAsk() {
+    List<Replica> members = replicas.subList(0, 3);
+    members.forEach(
+        member -> member.topology.refreshConfiguration(new ClusterLayout("orders", 1, 3, 0)));
+    network.advanceTime(Duration.ofSeconds(2));
+    Watermark laterWatermark = createWatermark(2, 2);
+    replicas
+        .subList(3, 6)
+        .forEach(observer ->
+            observer
+                .agent
+                .getWatermarkStore()
+                .addStored(List.of(new GroupWatermark(GROUP, laterWatermark))));
+
+    network.advanceTime(Duration.ofSeconds(6));
+
+    assertThat(members)
+        .anyMatch(member -> member.agent.listKnownWatermarks().contains(laterWatermark));
+  }
+
   private Answers fetchWatermarks() {
     CompletableFuture<Answers> result = new CompletableFuture<>();
     replicas.getFirst().agent.fetchWatermarks(TIMEOUT, result::complete);

@@ -18,10 +18,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Volumes on which release 0.2.0 has left a slot with two owners, each with a write of its
- * own.
- */
+/** Volumes on which release 0.2.0 has left a slot with two owners, each with a write of its own. */
 @Execution(ExecutionMode.CONCURRENT)
 class EarlierDisputeTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 3, 0);

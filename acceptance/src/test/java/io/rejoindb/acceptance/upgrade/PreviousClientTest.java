@@ -1,7 +1,5 @@
 package io.rejoindb.acceptance.upgrade;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rejoindb.acceptance.fixture.Cli;
@@ -14,6 +12,8 @@ import io.rejoindb.testbed.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client of an earlier release, against a cluster of this build. */
 class PreviousClientTest {

@@ -1,9 +1,5 @@
 package io.rejoindb.acceptance.upgrade;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,16 +22,20 @@ import io.rejoindb.testbed.cluster.ServerProcess;
 import io.rejoindb.testbed.cluster.Treatment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Replaces a release by this build, one process at a time. An environment variable names its
- * {@code rejoindb} script; CI sets them.
+ * Replaces a release by this build, one process at a time. An environment variable names its {@code
+ * rejoindb} script; CI sets them.
  */
 @ParameterizedClass
 @CsvSource({Installation.PREVIOUS_VARIABLE + ", 5", Installation.LATEST_VARIABLE + ", 6"})
@@ -46,8 +46,11 @@ class RollingUpgradeTest {
 
   @RegisterExtension final Clusters clusters = new Clusters();
 
-  @Parameter(0) String launcherVariable;
-  @Parameter(1) int formatNumber;
+  @Parameter(0)
+  String launcherVariable;
+
+  @Parameter(1)
+  int formatNumber;
 
   private Path previousLauncher;
   private Installation installation;

@@ -94,7 +94,7 @@ class SampleVolumesTest {
         "cluster-format-4.zip",
         "commit-ad7e6fde.zip",
         "commit-4e782122.zip",
-"commit-0b347471.zip"
+        "commit-0b347471.zip"
       })
   void checkedInBackupRestoresWhole(String archiveName) throws Exception {
     Path backups = clusters.createDirectory().resolve("backups");

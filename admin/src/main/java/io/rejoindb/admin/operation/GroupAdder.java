@@ -12,12 +12,14 @@ import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupBatch;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -76,7 +78,30 @@ public final class GroupAdder {
     ClusterLayout layout = client.getConfig().getLayout();
     GroupBatch batch = layout.getBatches().getLast();
     if (BootstrapFile.findPendingBatch(client.getConfig()).isPresent()) {
+      checkGroupsAreNew(client, batch, poller);
       ClusterInitializer.initialize(client, batch, poller);
+    }
+  }
+
+  /** An unspent bootstrap file may be a copy, and empty volumes may be the wrong ones. */
+  private static void checkGroupsAreNew(AdminClient client, GroupBatch batch, Poller poller) {
+    List<GroupId> earlierGroups =
+        client.getConfig().getLayout().getGroups().stream()
+            .filter(group -> group.value() < batch.firstId())
+            .toList();
+    OwnershipSurvey survey =
+        OwnershipSurvey.waitUntil(
+            client,
+            candidate ->
+                candidate.hasConfirmedGroupBefore(batch)
+                        || candidate.getGroups().containsAll(earlierGroups)
+                    ? Optional.empty()
+                    : Optional.of("a leader in an existing group, whose log lists the groups"),
+            poller);
+    if (survey.namesAnyGroupOf(batch)) {
+      throw new AdminException(
+          "group %d was created before, as the groups' logs show, so %s is an outdated copy; delete it. If a group has no leader, start its members on their own volumes, and see status"
+              .formatted(batch.firstId(), client.getConfig().getBootstrapFile(batch)));
     }
   }
 

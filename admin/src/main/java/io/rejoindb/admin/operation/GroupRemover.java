@@ -30,11 +30,10 @@ public final class GroupRemover {
     OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, config.getLayout().getGroups());
     boolean isPending =
         BootstrapFile.findPendingBatch(config)
-                .filter(batch -> batch.getGroups().contains(group))
-                .isPresent()
-            && survey.getGroups().stream()
-                .noneMatch(
-                    other -> survey.getOwnership(other).ballotState().groups().contains(group));
+            .filter(batch -> batch.getGroups().contains(group))
+            .filter(survey::hasConfirmedGroupBefore)
+            .filter(batch -> !survey.namesAnyGroupOf(batch))
+            .isPresent();
     List<MemberName> names = listProcesses(client.observeGroup(group));
     checkGroupIsEmpty(survey, group);
     // The removal from the logs cannot be undone.

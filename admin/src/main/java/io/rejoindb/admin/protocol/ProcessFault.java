@@ -14,7 +14,7 @@ public record ProcessFault(Kind kind, String detail) {
     REFUSED_CONNECTIONS,
     /** It leads, and refuses writes that add data for lack of disk space. */
     REFUSED_GROWTH,
-    /** One of its files is invalid, so it could not start again. */
+    /** One of its files is invalid or outdated, so it could not start or recover again. */
     FAILED_RELOAD
   }
 }

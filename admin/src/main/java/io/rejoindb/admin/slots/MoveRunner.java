@@ -182,7 +182,9 @@ public final class MoveRunner {
     return (int)
         last.getGroups().stream()
             .flatMap(group -> last.getOwnership(group).aborts().stream())
-            .filter(abort -> requestedIds.contains(abort.moveId()))
+            .map(SlotOwnership.Abort::moveId)
+            .distinct()
+            .filter(requestedIds::contains)
             .count();
   }
 

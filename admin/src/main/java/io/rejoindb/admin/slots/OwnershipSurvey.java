@@ -12,9 +12,11 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupBatch;
 import io.rejoindb.config.SlotCoverage;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.ballot.BallotGoal;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.Collection;
 import java.util.List;
@@ -151,6 +153,25 @@ public final class OwnershipSurvey {
     if (idLimit > client.getConfig().getLayout().getGroupIdLimit()) {
       throw client.getConfig().createOutdatedError(new GroupId(idLimit - 1));
     }
+  }
+
+  /**
+   * Returns whether a log shows that a group of {@code batch} was created, whatever its bootstrap
+   * file says: that may be a copy.
+   */
+  public boolean namesAnyGroupOf(GroupBatch batch) {
+    return getGroups().stream()
+        .anyMatch(group ->
+            BallotGoal.findIdLimit(getOwnership(group)) > batch.firstId()
+                || (group.value() >= batch.firstId()
+                    && !getOwnership(group).assignments().isEmpty()));
+  }
+
+  /** Returns whether a group before {@code batch} is confirmed, so that its log is complete. */
+  public boolean hasConfirmedGroupBefore(GroupBatch batch) {
+    return getGroups().stream()
+        .anyMatch(
+            group -> group.value() < batch.firstId() && !getOwnership(group).needsConfirmation());
   }
 
   /** Returns the groups that have a leader, in order. */

@@ -8,6 +8,7 @@ import io.rejoindb.admin.bootstrap.BootstrapFile;
 import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
+import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
@@ -120,13 +121,12 @@ public final class SlotAssigner {
 
   private BallotGoal createGoal(List<GroupId> groupsToRemove, Set<GroupId> discardingGroups) {
     ClusterLayout layout = client.getConfig().getLayout();
-    // The groups of an unfinished addition have no slots, unless a log lists them.
-    int configuredIdLimit =
-        BootstrapFile.findPendingBatch(client.getConfig())
-            .map(GroupBatch::firstId)
-            .orElse(layout.getGroupIdLimit());
     OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, layout.getGroups());
     survey.checkLayoutIsCurrent(client);
+    Optional<GroupBatch> pendingBatch =
+        BootstrapFile.findPendingBatch(client.getConfig())
+            .filter(batch -> !survey.namesAnyGroupOf(batch));
+    int configuredIdLimit = pendingBatch.map(GroupBatch::firstId).orElse(layout.getGroupIdLimit());
 
     for (GroupId group : survey.getGroups()) {
       leaders.put(group, survey.getLeader(group));
@@ -147,6 +147,7 @@ public final class SlotAssigner {
     return new BallotGoal(
         new GroupList(configuredIdLimit, List.copyOf(layout.changes().removedGroups())),
         Math.min(createdIdLimit, configuredIdLimit),
+        pendingBatch.map(GroupBatch::idLimit).orElse(0),
         groupsToRemove,
         discardingGroups);
   }
@@ -201,12 +202,18 @@ public final class SlotAssigner {
           group,
           request,
           null,
-          "group %s has no leader (see status; force-recover rebuilds a lost group)"
+          "group %s has no leader (see status; force-recover rebuilds a lost group, and add-groups completes an addition)"
               .formatted(group));
     }
     RequestResult result = client.send(leader, group, AdminAction.BallotStep.ofRequest(request));
     if (!result.accepted()) {
-      return new Answer(group, request, null, "group %s: %s".formatted(group, result.detail()));
+      String fault =
+          Optional.ofNullable(leader.status())
+              .flatMap(status -> status.findFault(ProcessFault.Kind.FAILED_RELOAD))
+              .map(found -> " (%s reports: %s)".formatted(leader.name(), found.detail()))
+              .orElse("");
+      return new Answer(
+          group, request, null, "group %s: %s%s".formatted(group, result.detail(), fault));
     }
     leaders.put(group, leader);
     return new Answer(

@@ -154,6 +154,16 @@ public final class GroupAnalysis {
     if (obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.DIVERGED) {
       return Optional.empty();
     }
+    if (obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS) {
+      Optional<Explanation> outdatedFile =
+          explainFault(
+              ProcessFault.Kind.FAILED_RELOAD,
+              "It waits for its observers in other groups, and %s reports: %s.",
+              "Correct that file, and start the observers. No restart is needed.");
+      if (outdatedFile.isPresent()) {
+        return outdatedFile;
+      }
+    }
     Optional<Explanation> handshake =
         explainFault(
             ProcessFault.Kind.FAILED_HANDSHAKE,
@@ -198,7 +208,7 @@ public final class GroupAnalysis {
   private Explanation explainUnconfirmedSlots() {
     GroupFormat format = findFormat();
     return new Explanation(
-        "It was recovered, or had disputed slots before the upgrade, and holds all requests until a ballot has assigned its slots.",
+        "It was recovered, or another group may own its slots too, and holds all requests until a ballot has assigned its slots.",
         "Every group needs a leader; rebuild one that is gone for good with force-recover. Then run%s: rejoindb assign-slots --config CONFIG"
             .formatted(
                 format != null && format.isAtLeast(GroupFormat.V6)

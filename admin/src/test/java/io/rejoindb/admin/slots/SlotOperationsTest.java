@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.Poller;
+import io.rejoindb.admin.operation.GroupAdder;
 import io.rejoindb.admin.operation.GroupRemover;
 import io.rejoindb.admin.operation.MemberReplacer;
 import io.rejoindb.admin.protocol.AdminAction;
@@ -185,11 +186,7 @@ class SlotOperationsTest {
 
   @Test
   void doesNotRestartAnAbortedMove() {
-    SlotOwnership aborted =
-        source
-            .slots
-            .ownership()
-            .withAbort(new SlotOwnership.Abort(RUNNING_MOVE.id(), "the disk is full"));
+    SlotOwnership aborted = source.slots.ownership().withAbort(RUNNING_MOVE, "the disk is full");
     setSourceOwnership(source.slots.ownership().withMove(RUNNING_MOVE));
 
     assertThatThrownBy(() -> runMoves(planMove(SLOTS, TARGET), aborted))
@@ -252,6 +249,38 @@ class SlotOperationsTest {
 
   @Test
   void removesOneOfSeveralGroupsThatWereNeverStarted(@TempDir Path directory) throws IOException {
+    FakeCluster grown = createPendingAddition(directory);
+
+    GroupRemover.removeGroup(grown.client, TARGET, FakeCluster.createPoller(Duration.ZERO));
+
+    assertThat(grown.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
+  }
+
+  @Test
+  void unspentBootstrapFileAloneRemovesNoGroup(@TempDir Path directory) throws IOException {
+    FakeCluster grown = createPendingAddition(directory);
+    grown.setLeader(SOURCE, null);
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(grown.client, TARGET, poller))
+        .hasMessageContaining("group 0 has no leader");
+  }
+
+  @Test
+  void copiedBootstrapFileCreatesNoGroupThatALogNames(@TempDir Path directory) throws IOException {
+    FakeCluster grown = createPendingAddition(directory);
+    FakeProcess leader = grown.getProcess("orders-0-0");
+    SlotOwnership released =
+        leader.slots.ownership().assignSlots(SLOTS, SlotEpoch.fromLong(1), TARGET);
+    leader.slots = new SlotsReport(SOURCE, true, released, List.of());
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
+
+    assertThatThrownBy(() -> GroupAdder.createGroups(grown.client, poller))
+        .hasMessageContainingAll("group 1 was created before", "bootstrap-1.json");
+  }
+
+  /** Returns a cluster of one group, and of two added ones whose processes do not run. */
+  private static FakeCluster createPendingAddition(Path directory) throws IOException {
     ClusterLayout layout = new ClusterLayout("orders", 1, 3, 0).withAddedGroups(2);
     FakeCluster grown = FakeCluster.createHealthy(directory, layout);
     grown.config.writeLayout(layout);
@@ -266,10 +295,7 @@ class SlotOperationsTest {
             GroupFormat.LATEST, layout.getDimensions(), 1, GroupFormat.LATEST, null);
     leader.slots =
         new SlotsReport(SOURCE, true, SlotOwnership.createInitial(SlotSet.ALL.ranges()), List.of());
-
-    GroupRemover.removeGroup(grown.client, TARGET, FakeCluster.createPoller(Duration.ZERO));
-
-    assertThat(grown.config.readCurrentLayout().isRemoved(TARGET)).isTrue();
+    return grown;
   }
 
   @Test

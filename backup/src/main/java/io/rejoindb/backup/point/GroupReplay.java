@@ -66,7 +66,6 @@ public final class GroupReplay {
         store.readRows(rows -> OwnershipRows.readOwnership(rows, initialSlots)).getOwnedSlots();
     SlotSet disputedSlots = store.readRows(LoggedState::readDisputedSlots).intersect(ownedSlots);
     if (!disputedSlots.isEmpty()) {
-      // Only the logs of release 0.2.0 have disputes.
       throw new AdminException(
           "slots %s are disputed in this state of group %s, and another group may have newer rows; choose a backup or a time outside the dispute"
               .formatted(disputedSlots, group));

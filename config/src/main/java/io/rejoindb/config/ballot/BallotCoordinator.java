@@ -123,8 +123,9 @@ public final class BallotCoordinator {
   private void updateGroups(GroupReport report) {
     boolean isNewList =
         report.isConfirmed()
-            && report.getBallotState().hasAssignment()
-            && !report.getBallotState().groups().equals(groups);
+            && (report.getBallotState().hasAssignment()
+                ? !report.getBallotState().groups().equals(groups)
+                : goal.pendingIdLimit() == groups.idLimit());
     if (!isNewList && !requests.isEmpty()) {
       return;
     }

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * @param configuredGroups those of the coordinator's files. They decide only what no confirmed log
  *     does.
  * @param createdIdLimit the ballot adds the configured groups with an id below it to the cluster
+ * @param pendingIdLimit that of an addition which the coordinator's files call unfinished, or else
+ *     0. Those may be a copy, so its groups take part unless a confirmed log shows that they have
+ *     no slots.
  * @param groupsToRemove each is removed if the ballot leaves it without slots
  * @param discardingGroups those that may delete a copy which could be the newest; see {@link
  *     AssignmentPlan#conflicts}
@@ -23,6 +26,7 @@ import java.util.stream.Stream;
 public record BallotGoal(
     GroupList configuredGroups,
     int createdIdLimit,
+    int pendingIdLimit,
     List<GroupId> groupsToRemove,
     Set<GroupId> discardingGroups) {
   public BallotGoal {
@@ -32,7 +36,7 @@ public record BallotGoal(
 
   /** Returns the goal of a ballot in exactly the configured {@code groups}. */
   public static BallotGoal ofGroups(GroupList groups) {
-    return new BallotGoal(groups, groups.idLimit(), List.of(), Set.of());
+    return new BallotGoal(groups, groups.idLimit(), 0, List.of(), Set.of());
   }
 
   /**
@@ -58,13 +62,16 @@ public record BallotGoal(
     if (decidedIdLimit == 0) {
       idLimit = Math.max(idLimit, configuredGroups.idLimit());
     }
+    if (reports.values().stream().noneMatch(GroupReport::isConfirmed)) {
+      idLimit = Math.max(idLimit, pendingIdLimit);
+    }
     return new GroupList(decidedIdLimit, List.of())
         .appendGroups(new GroupList(idLimit, configuredGroups.removedGroups()))
         .withoutGroups(List.copyOf(removedGroups));
   }
 
   /** Ids have no gaps, so the highest one that a log names proves that all lower ones exist. */
-  private static int findIdLimit(SlotOwnership ownership) {
+  public static int findIdLimit(SlotOwnership ownership) {
     return Stream.concat(
             ownership.assignments().stream()
                 .flatMap(assignment -> Stream.ofNullable(assignment.recipient())),

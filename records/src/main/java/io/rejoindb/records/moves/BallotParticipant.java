@@ -7,6 +7,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.ballot.BallotRequest;
 import io.rejoindb.config.ballot.GroupReport;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Invariants;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -57,6 +58,23 @@ final class BallotParticipant {
               .withNeedsConfirmation(false),
           own.getOwnedSlots());
     }
+  }
+
+  /** The slots may have a second owner, so only an operator may discard this group's copy. */
+  void stopIfOutdated(GroupId owner) {
+    context.commitStep(
+        keyspace -> {
+          SlotOwnership own = keyspace.getOwnership();
+          if (own.isOutdatedByOwner(owner)) {
+            SlotRows.insertRow(
+                keyspace,
+                LegacyDisputeRows.REPORTED_KEY,
+                LegacyDisputeRows.encodeReport(owner, own.getOwnedSlots()));
+            keyspace.setOwnership(own.withNeedsConfirmation(true), own.getOwnedSlots());
+          }
+          return true;
+        },
+        _ -> {});
   }
 
   void handleRequest(BallotRequest request, Consumer<BallotReply> callback) {
@@ -225,14 +243,11 @@ final class BallotParticipant {
       SlotRows.raiseLastVersion(keyspace, previous.ballotState().versionFloor());
     }
     SlotRows.addKeyCount(keyspace, addedKeyCount);
-    if (!previous.ballotState().hasAssignment()) {
-      deleteLegacyRows(keyspace);
-    }
+    deleteLegacyRows(keyspace);
     keyspace.setOwnership(
         keyspace
             .getOwnership()
-            .withBallotState(previous.ballotState().withAssignment(assign.groups()))
-            .withNeedsConfirmation(false),
+            .withBallotEnded(previous.ballotState().withAssignment(assign.groups())),
         SlotSet.EMPTY);
     Invariants.checkInvariant(
         keyspace.getOwnership().getOwnedSlots().equals(slots),

@@ -2,6 +2,7 @@ package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.EntryQuery;
@@ -28,6 +29,7 @@ final class CopyStream {
 
   private final MoveContext context;
   private final SlotMove move;
+  private final @Nullable GroupFormat targetFormat;
   private final Listener listener;
   private final CopyWindow window = new CopyWindow();
   private final CopyCredit credit;
@@ -40,7 +42,12 @@ final class CopyStream {
   private boolean isClosed;
 
   CopyStream(
-      MoveContext context, SlotMove move, @Nullable CopyPosition position, Listener listener) {
+      MoveContext context,
+      SlotMove move,
+      @Nullable CopyPosition position,
+      @Nullable GroupFormat targetFormat,
+      Listener listener) {
+    this.targetFormat = targetFormat;
     this.context = context;
     this.move = move;
     this.position = position;
@@ -112,6 +119,12 @@ final class CopyStream {
   }
 
   private void sendBatch(RowBatch batch, long logBytes, boolean hasAllEntries, long startNanos) {
+    GroupFormat minFormat = context.findMinTargetFormat();
+    if (minFormat != null && !minFormat.equals(targetFormat)) {
+      // The source's format has risen, and the batch may have rows that the target cannot read.
+      listener.onRejected(MoveReply.Status.UNAVAILABLE);
+      return;
+    }
     CopyPosition end = batch.end();
     hasSentLastBatch =
         freezeNumber > 0

@@ -1,7 +1,7 @@
 package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
-import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.execution.write.WriterHandle;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
@@ -54,6 +54,9 @@ final class Exporter implements CopyStream.Listener {
   private long lagLimitNanos = INITIAL_LAG_LIMIT_NANOS;
   private boolean isFreezeRequested;
 
+  /** The format that the target has shown to have, in its reply to an import request. */
+  private @Nullable GroupFormat targetFormat;
+
   /** Whether no rollback of this group can undo the release any more. */
   private boolean isReleaseSynced;
 
@@ -76,23 +79,23 @@ final class Exporter implements CopyStream.Listener {
             SlotMove.Step.IMPORTING,
             0);
     long windowMillis = context.writer.getKeyspace().getTokens().getPolicy().window().toMillis();
+    GroupFormat minFormat = context.findMinTargetFormat();
     context.writer.readSnapshot(
         LogIndex.ZERO,
         _ ->
             new MoveRequest.Import(
-                imported, context.port.estimateBytes(move.slots()), windowMillis, isDryRun),
+                imported,
+                context.port.estimateBytes(move.slots()),
+                windowMillis,
+                isDryRun,
+                minFormat),
         callback);
   }
 
   /** Ends an undecided {@code move}. A target that misses the news learns it by a survey. */
   static void abortMove(MoveContext context, SlotMove move, String reason) {
     KeyspaceWriter keyspace = context.writer.getKeyspace();
-    keyspace.setOwnership(
-        keyspace
-            .getOwnership()
-            .withoutMove(move.id())
-            .withAbort(new SlotOwnership.Abort(move.id(), reason)),
-        move.slots());
+    keyspace.setOwnership(keyspace.getOwnership().withAbort(move, reason), move.slots());
     context.runAfterCommit(
         () -> context.sendRequest(move.peer(), new MoveRequest.Discard(move.id(), null), _ -> {}));
   }
@@ -211,6 +214,10 @@ final class Exporter implements CopyStream.Listener {
           request,
           reply -> {
             if (attempt == attemptNumber) {
+              if (request instanceof MoveRequest.Import start
+                  && reply instanceof MoveReply.Importing) {
+                targetFormat = start.minFormat();
+              }
               handleReply(reply);
             }
           });
@@ -220,7 +227,7 @@ final class Exporter implements CopyStream.Listener {
   private void handleReply(MoveReply reply) {
     SlotMove current = move;
     if (reply instanceof MoveReply.Importing state) {
-      stream = new CopyStream(context, current, state.position(), this);
+      stream = new CopyStream(context, current, state.position(), targetFormat, this);
       resumeStream();
     } else if (reply == MoveReply.Status.ACQUIRED && current.step() == SlotMove.Step.RELEASED) {
       startDrop(current);

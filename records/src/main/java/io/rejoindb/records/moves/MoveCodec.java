@@ -4,6 +4,7 @@ import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -29,7 +30,9 @@ public final class MoveCodec {
     DISCARD,
     SURVEY,
     MEASURE_SPACE,
-    PARTITION
+    PARTITION,
+    /** From peer protocol 5 on. */
+    IMPORT_WITH_FORMAT
   }
 
   private enum ReplyType {
@@ -46,11 +49,15 @@ public final class MoveCodec {
   public static void writeRequest(Encoder out, MoveRequest request) {
     switch (request) {
       case MoveRequest.Import start -> {
-        out.writeEnum(RequestType.IMPORT);
+        GroupFormat minFormat = start.minFormat();
+        out.writeEnum(minFormat == null ? RequestType.IMPORT : RequestType.IMPORT_WITH_FORMAT);
         OwnershipRows.encodeMove(out, start.move());
         out.writeLong(start.sizeBytes());
         out.writeLong(start.tokenWindowMillis());
         out.writeBoolean(start.isDryRun());
+        if (minFormat != null) {
+          out.writeInt(minFormat.number());
+        }
       }
       case MoveRequest.Copy copy -> {
         out.writeEnum(RequestType.COPY);
@@ -81,10 +88,15 @@ public final class MoveCodec {
   }
 
   public static MoveRequest readRequest(Decoder in) {
-    return switch (in.readEnum(RequestType.values())) {
-      case IMPORT ->
+    RequestType type = in.readEnum(RequestType.values());
+    return switch (type) {
+      case IMPORT, IMPORT_WITH_FORMAT ->
           new MoveRequest.Import(
-              OwnershipRows.decodeMove(in), in.readLong(), in.readLong(), in.readBoolean());
+              OwnershipRows.decodeMove(in),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean(),
+              type == RequestType.IMPORT ? null : new GroupFormat(in.readInt()));
       case COPY ->
           new MoveRequest.Copy(
               in.readUuid(), in.readNullable(MoveCodec::readPosition), readBatch(in), in.readInt());

@@ -131,6 +131,19 @@ final class MoveContext {
         : "group %s was removed, or its add-groups has not finished".formatted(target);
   }
 
+  /**
+   * Returns the format that a target needs for this group's rows, or null if every group has it:
+   * all have format 5, and those of a ballot have format 6.
+   */
+  @Nullable GroupFormat findMinTargetFormat() {
+    KeyspaceWriter keyspace = writer.getKeyspace();
+    GroupFormat commonFormat =
+        keyspace.getOwnership().ballotState().hasAssignment()
+            ? GroupFormat.V6
+            : GroupFormat.EARLIEST_WRITTEN;
+    return commonFormat.isAtLeast(keyspace.getFormat()) ? null : keyspace.getFormat();
+  }
+
   /** Returns why this group's format has no ballots, or null. */
   @Nullable String findFormatRefusal() {
     KeyspaceWriter keyspace = writer.getKeyspace();

@@ -1,6 +1,7 @@
 package io.rejoindb.records.moves;
 
 import io.rejoindb.config.SlotMove;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.partition.PartitionRequest;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,25 @@ public sealed interface MoveRequest {
    * it would.
    *
    * @param tokenWindowMillis the source's, which the target's must reach
+   * @param minFormat the format that the target needs for the source's rows, or null if any target
+   *     has it
    */
-  record Import(SlotMove move, long sizeBytes, long tokenWindowMillis, boolean isDryRun)
-      implements MoveRequest {}
+  record Import(
+      SlotMove move,
+      long sizeBytes,
+      long tokenWindowMillis,
+      boolean isDryRun,
+      @Nullable GroupFormat minFormat)
+      implements MoveRequest {
+    /** Answers for a target that lacks {@link #minFormat}. A move that has started waits for it. */
+    public MoveReply createFormatRefusal() {
+      return isDryRun
+          ? new MoveReply.Refused(
+              "the target does not have the source's format %s; run finalize-upgrade"
+                  .formatted(minFormat))
+          : MoveReply.Status.UNAVAILABLE;
+    }
+  }
 
   /**
    * Takes an import from one position to the next. It is ignored at any other position.

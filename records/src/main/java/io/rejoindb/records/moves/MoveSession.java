@@ -88,6 +88,10 @@ final class MoveSession {
       return;
     }
     switch (request) {
+      case MoveRequest.Import start
+          when start.minFormat() != null
+              && !context.writer.getKeyspace().getFormat().isAtLeast(start.minFormat()) ->
+          callback.accept(start.createFormatRefusal());
       case MoveRequest.Import start when importers.containsKey(start.move().id()) ->
           context.commitMoveStep(
               keyspace -> Importer.describeImport(keyspace, start.move().id()), callback);

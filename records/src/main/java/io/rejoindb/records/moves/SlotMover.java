@@ -67,6 +67,17 @@ public final class SlotMover {
     runAction((current, reply) -> current.abortMove(moveId, reply), callback);
   }
 
+  /**
+   * Makes the group hold all requests until a ballot, if it proves its log outdated that {@code
+   * owner} has had slots. It does nothing unless this replica leads.
+   */
+  public void stopIfOutdated(GroupId owner) {
+    MoveSession current = session;
+    if (current != null) {
+      current.context.writer.execute(() -> current.ballotParticipant.stopIfOutdated(owner));
+    }
+  }
+
   /** Answers the coordinator of a ballot. */
   public void handleBallotRequest(BallotRequest request, Consumer<BallotReply> callback) {
     callSession(

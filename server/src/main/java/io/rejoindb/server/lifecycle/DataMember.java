@@ -121,7 +121,9 @@ final class DataMember implements Member {
             node.getConnector(),
             node.getEventLoop(),
             this::findStatus,
-            records.getRequestService()::readOwnership);
+            records.getRequestService()::readOwnership,
+            owner -> requireNonNull(records.findMover()).stopIfOutdated(owner));
+    node.setTopology(topology);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))

@@ -29,6 +29,7 @@ import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.node.RecentFaults;
 import io.rejoindb.server.volume.SpaceGuard;
+import io.rejoindb.topology.Topology;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.Credentials;
 import io.rejoindb.transport.PeerTransport;
@@ -75,6 +76,7 @@ final class Node implements NodeHandle {
   private volatile @Nullable String diskFullReason;
   private volatile @Nullable ForeignVolume foreignVolume;
   private volatile @Nullable SpaceGuard spaceGuard;
+  private volatile @Nullable Topology topology;
   private volatile List<FileReloader> reloaders = List.of();
 
   /** Throws {@link ConfigException} if one of the {@link StartInputs} is unusable. */
@@ -334,6 +336,10 @@ final class Node implements NodeHandle {
     return eventLog.getRecentEvents();
   }
 
+  void setTopology(Topology replicaTopology) {
+    topology = replicaTopology;
+  }
+
   void setSpaceGuard(SpaceGuard guard) {
     spaceGuard = guard;
   }
@@ -349,6 +355,12 @@ final class Node implements NodeHandle {
     reloaders.stream()
         .flatMap(reloader -> reloader.findError().stream())
         .forEach(error -> faults.add(new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, error)));
+    Optional.ofNullable(topology)
+        .flatMap(Topology::findUnconfiguredObserver)
+        .map(group ->
+            "%s lacks group %s, without which this group can neither recover nor move slots; copy the current file to this machine"
+                .formatted(config.getGroupChangesFile(), group))
+        .ifPresent(detail -> faults.add(new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, detail)));
     Optional.ofNullable(spaceGuard)
         .map(SpaceGuard::findShortage)
         .ifPresent(

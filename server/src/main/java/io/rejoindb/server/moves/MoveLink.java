@@ -8,11 +8,13 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.records.moves.MoveCodec;
 import io.rejoindb.records.moves.MoveReply;
 import io.rejoindb.records.moves.MoveRequest;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.FrameHandler;
+import io.rejoindb.transport.PeerConnector;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,10 +122,17 @@ final class MoveLink {
 
   private void sendFrames() {
     if (channel != null) {
-      for (Frame<MoveRequest> frame : unsentFrames) {
-        frame.sendTo(channel, MoveCodec::writeRequest);
-      }
+      List<Frame<MoveRequest>> frames = List.copyOf(unsentFrames);
       unsentFrames.clear();
+      for (Frame<MoveRequest> frame : frames) {
+        if (frame.message instanceof MoveRequest.Import start
+            && start.minFormat() != null
+            && !PeerConnector.getProtocol(channel).isAtLeast(PeerProtocol.V5)) {
+          requireNonNull(callbacks.remove(frame.number)).accept(start.createFormatRefusal());
+        } else {
+          frame.sendTo(channel, MoveCodec::writeRequest);
+        }
+      }
     }
   }
 

@@ -39,11 +39,12 @@ public final class BlobCollectionTuner {
           isCollectingAll
               ? 100
               : Math.clamp(garbagePercent - TOLERATED_GARBAGE_PERCENT, 0, MAX_CUTOFF_PERCENT);
-      if (targetPercent != cutoffPercent && optionsUpdater.tryUpdate(() ->
-        database.setOptions(
-            MutableColumnFamilyOptions.builder()
-                .setBlobGarbageCollectionAgeCutoff(targetPercent / 100.0)
-                .build()))) {
+      if (targetPercent != cutoffPercent
+          && optionsUpdater.tryUpdate(() ->
+              database.setOptions(
+                  MutableColumnFamilyOptions.builder()
+                      .setBlobGarbageCollectionAgeCutoff(targetPercent / 100.0)
+                      .build()))) {
         cutoffPercent = targetPercent;
       }
     } catch (RocksDBException _) {

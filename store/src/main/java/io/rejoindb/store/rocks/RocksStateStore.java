@@ -1,6 +1,5 @@
 package io.rejoindb.store.rocks;
 
-import io.rejoindb.store.files.OptionsUpdater;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.DataEntry;
@@ -25,6 +24,7 @@ import io.rejoindb.store.entry.RowChange;
 import io.rejoindb.store.entry.StagingSpans;
 import io.rejoindb.store.files.BlobSampler;
 import io.rejoindb.store.files.CurrentFileVerifier;
+import io.rejoindb.store.files.OptionsUpdater;
 import io.rejoindb.store.state.AppliedStateRow;
 import io.rejoindb.store.state.RowStore;
 import io.rejoindb.store.state.RowView;

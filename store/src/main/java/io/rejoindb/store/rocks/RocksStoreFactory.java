@@ -1,7 +1,5 @@
 package io.rejoindb.store.rocks;
 
-import java.nio.file.Files;
-import io.rejoindb.store.files.TornManifest;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.platform.disk.CorruptDataException;
@@ -17,9 +15,11 @@ import io.rejoindb.store.cache.RowCache;
 import io.rejoindb.store.entry.EntryPayload;
 import io.rejoindb.store.files.BlobFileVerifier;
 import io.rejoindb.store.files.LiveFiles;
+import io.rejoindb.store.files.TornManifest;
 import io.rejoindb.store.state.AppliedStateRow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.rejoindb.store.rocks;
 
-import io.rejoindb.store.files.OptionsUpdater;
 import io.rejoindb.store.files.BackgroundIoPacer;
 import io.rejoindb.store.files.BlobCollectionTuner;
+import io.rejoindb.store.files.OptionsUpdater;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.MutableDBOptions;
@@ -11,8 +11,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * Sizes the memtable to a few seconds of writes, so that the store is small while it is nearly idle
- * and flushes large files while it is hot. It also lifts the limits on background work while level 0
- * has a backlog. Confined to the apply thread.
+ * and flushes large files while it is hot. It also lifts the limits on background work while level
+ * 0 has a backlog. Confined to the apply thread.
  */
 final class WriteRateTuner {
   private static final int MEMTABLE_SECONDS = 8;
@@ -39,8 +39,8 @@ final class WriteRateTuner {
   private static final long SHRINK_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /**
-   * Range deletions cause many flushes for few bytes, and a compaction of the whole store can occupy
-   * the only thread. RocksDB slows writes at 40 files, and stops them at 60.
+   * Range deletions cause many flushes for few bytes, and a compaction of the whole store can
+   * occupy the only thread. RocksDB slows writes at 40 files, and stops them at 60.
    */
   private static final int BACKLOG_LEVEL0_FILE_COUNT = 10;
 
@@ -59,7 +59,8 @@ final class WriteRateTuner {
   private boolean hasBacklog;
   private int backgroundJobCount = RocksOptions.MIN_BACKGROUND_JOB_COUNT;
 
-  WriteRateTuner(RocksDB database, BackgroundIoPacer pacer, OptionsUpdater optionsUpdater, MemoryPlan memory) {
+  WriteRateTuner(
+      RocksDB database, BackgroundIoPacer pacer, OptionsUpdater optionsUpdater, MemoryPlan memory) {
     this.optionsUpdater = optionsUpdater;
     totalMemtableBytes = memory.memtableBytes();
     this.pacer = pacer;

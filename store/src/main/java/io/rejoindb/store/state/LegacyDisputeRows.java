@@ -1,10 +1,10 @@
 package io.rejoindb.store.state;
 
-import io.rejoindb.consensus.codec.Encoder;
-import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
+import io.rejoindb.consensus.codec.Encoder;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.store.MetadataRow;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowReader;

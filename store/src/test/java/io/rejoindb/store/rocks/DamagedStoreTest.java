@@ -1,9 +1,5 @@
 package io.rejoindb.store.rocks;
 
-import io.rejoindb.storage.DonorVolume;
-import java.util.Arrays;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +11,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.Volume;
 import io.rejoindb.storage.log.Log;
@@ -22,8 +19,11 @@ import io.rejoindb.store.entry.EntryPayload;
 import io.rejoindb.store.entry.RowChange;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -113,7 +113,8 @@ class DamagedStoreTest {
     tearManifest(hasHeader);
     byte[] tornBytes = Files.readAllBytes(findFile("MANIFEST"));
 
-    DonorVolume donor = DonorVolume.open(disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
+    DonorVolume donor =
+        DonorVolume.open(disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
     assertThat(donor.getLogSummary().lastPosition()).isEqualTo(POSITION);
     assertThat(findFile("MANIFEST")).hasBinaryContent(tornBytes);
     try (Volume volume = VolumeFormatTest.openVolume(disk)) {
@@ -148,7 +149,8 @@ class DamagedStoreTest {
     ByteBuffer record = ByteBuffer.allocate(recordBytes).order(ByteOrder.LITTLE_ENDIAN);
     Arrays.fill(record.array(), (byte) 1);
     record.putChar(4, (char) (recordBytes - 7));
-    Arrays.fill(record.array(), hasHeader ? boundary : 0, hasHeader ? recordBytes : boundary, (byte) 0);
+    Arrays.fill(
+        record.array(), hasHeader ? boundary : 0, hasHeader ? recordBytes : boundary, (byte) 0);
     try (RandomAccessFile file = new RandomAccessFile(findFile("MANIFEST").toFile(), "rw")) {
       file.seek(manifestBytesBeforeFlush);
       file.write(record.array());

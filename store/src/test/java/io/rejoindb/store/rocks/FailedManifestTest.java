@@ -1,19 +1,19 @@
 package io.rejoindb.store.rocks;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import java.lang.invoke.MethodHandle;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.util.Random;
-import java.io.FileOutputStream;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.store.entry.RowChange;
 import io.rejoindb.store.files.OptionsUpdater;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.RocksDBException;
@@ -22,7 +22,9 @@ import org.rocksdb.RocksDBException;
 class FailedManifestTest extends RocksStoreFixture {
   private final AtomicBoolean hasFailed = new AtomicBoolean();
 
-  /** The failed record may be on the disk, and then the next start needs the files that it names. */
+  /**
+   * The failed record may be on the disk, and then the next start needs the files that it names.
+   */
   @Test
   void outputOfACompactionSurvivesTheFailedSyncOfItsRecord() throws Throwable {
     Random random = new Random(1);
@@ -54,7 +56,8 @@ class FailedManifestTest extends RocksStoreFixture {
             linker.defaultLookup().findOrThrow("dup2"),
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
     try (FileOutputStream _ = new FileOutputStream("/dev/zero")) {
-      int manifestDescriptor = findDescriptor(directory.toRealPath().resolve("MANIFEST-").toString());
+      int manifestDescriptor =
+          findDescriptor(directory.toRealPath().resolve("MANIFEST-").toString());
       assertThat((int) dup2.invokeExact(findDescriptor("/dev/zero"), manifestDescriptor))
           .isEqualTo(manifestDescriptor);
     }
