@@ -21,7 +21,7 @@ A reader's request is answered at once, and the leader pushes a wake-up. A long 
 
 ## Slot moves
 
-A process reads only the groups that it needs, so it must find a slot's new owner, and start there early enough. It asks for the messages of an age that covers the time since it last knew the old owner to be complete.
+A process reads only the groups that it needs, so it must find a slot's new owner, and start there early enough. At first it asked for the messages of an age that covered the time since it last knew the old owner to be complete; it now [starts at the acquisition](bugs/subscriber-misses-message-around-move.md).
 That misses an owner in between, if a slot moves twice unseen.
 
 **A wrong guess:** the first version took a slot's epoch to rise by one in a move, and closed the subscribers at any larger step. An epoch follows the highest of the source group, so on real processes the first move closed all three subscribers.
@@ -39,7 +39,7 @@ A later run of 400 seeds closed 102 of 877 subscriptions, in 48 gaps. No buffer 
 
 | Gaps | Cause | Expected failure in `MessageLogRestartTest` |
 | --- | --- | --- |
-| 42 | A reader followed a moved slot, and asked for messages from before the start of the recipient's buffer | `readerStartsAtATimeBeforeTheRestart` |
+| 42 | A reader followed a moved slot, and asked for messages from before the start of the recipient's buffer | None: readers no longer ask by time |
 | 6 | A reader's position preceded the index at which the leader's store had opened | `readerBeforeAWriteWithoutMessagesContinues` |
 
 The second needs a recent flush or snapshot, because a restart applies the later entries again. On real processes, a subscriber survived four restarts of its whole group, each right after a write.

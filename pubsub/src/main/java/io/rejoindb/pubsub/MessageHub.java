@@ -1,5 +1,6 @@
 package io.rejoindb.pubsub;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -58,9 +59,7 @@ public final class MessageHub {
   /** The hub's loop, and how it reaches the replicas. */
   public record Network(EngineFactory engines, EngineHost host) {}
 
-  /** {@code credential} is that of the first subscription. */
-  private record Member(
-      @Nullable Credential credential, Set<Map.Entry<SubscriptionKind, String>> subscriptions) {}
+  private record Member(Set<Map.Entry<SubscriptionKind, String>> subscriptions) {}
 
   private record PendingSubscription(
       BitSet slots, Runnable activation, CompletableFuture<Optional<Reply>> result) {}
@@ -91,7 +90,6 @@ public final class MessageHub {
   /** Completes with an error, or else once no later message can be missed. */
   CompletableFuture<Optional<Reply>> addSubscriptions(
       Subscriptions subscriber,
-      @Nullable Credential credential,
       SubscriptionKind kind,
       List<Subscriptions.Change> changes) {
     CompletableFuture<Optional<Reply>> result = new CompletableFuture<>();
@@ -103,7 +101,7 @@ public final class MessageHub {
         return;
       }
       Member member =
-          members.computeIfAbsent(subscriber, _ -> new Member(credential, new HashSet<>()));
+          members.computeIfAbsent(subscriber, _ -> new Member(new HashSet<>()));
       PendingSubscription pending =
           new PendingSubscription(
               listSlots(kind, changes), () -> activate(subscriber, member, kind, changes), result);
@@ -226,7 +224,7 @@ public final class MessageHub {
 
   /** Every user may read all channels, so the password of any subscriber serves for all. */
   private RoutingEngine createEngine() {
-    Credential credential = members.values().iterator().next().credential;
+    Credential credential = members.keySet().iterator().next().findCredential();
     engineCredential = credential;
     return getNetwork()
         .engines
@@ -266,10 +264,23 @@ public final class MessageHub {
     public void onGap() {
       closeReader();
       List.copyOf(pendingSubscriptions).forEach(MessageHub.this::failSubscription);
-      for (Subscriptions subscriber : List.copyOf(members.keySet())) {
+      disconnectSubscribers(_ -> true);
+    }
+
+    @Override
+    public void onPasswordRejected() {
+      disconnectSubscribers(this::hasEngineCredential);
+    }
+
+    private void disconnectSubscribers(Predicate<Subscriptions> filter) {
+      for (Subscriptions subscriber : members.keySet().stream().filter(filter).toList()) {
         subscriber.disconnect();
         removeMember(subscriber);
       }
+    }
+
+    private boolean hasEngineCredential(Subscriptions subscriber) {
+      return Objects.equals(subscriber.findCredential(), engineCredential);
     }
 
     /** The engine's password may be revoked once no subscriber has it. */
@@ -279,8 +290,7 @@ public final class MessageHub {
         if (getNetwork().host.getNanos() - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
           closeReader();
         }
-      } else if (members.values().stream()
-          .noneMatch(member -> Objects.equals(member.credential, engineCredential))) {
+      } else if (members.keySet().stream().noneMatch(this::hasEngineCredential)) {
         requireNonNull(reader).replaceEngine(createEngine());
       }
     }

@@ -1,5 +1,6 @@
 package io.rejoindb.pubsub;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.client.EngineHost;
@@ -31,9 +32,6 @@ final class MessageReader {
 
   private static final long SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A search's reply is used only if it arrives within this time, which its age includes. */
-  private static final long MAX_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private static final int ANY_GROUP = -1;
 
   private final EngineHost host;
@@ -43,20 +41,17 @@ final class MessageReader {
   private final BitSet neededSlots = new BitSet();
 
   /** The needed slots that have been served by a group while it was read. */
-  private final BitSet followedSlots = new BitSet();
+  private final FollowedSlots followedSlots = new FollowedSlots();
 
   /** The presumed owners, or {@link RoutingEngine#UNKNOWN_GROUP}, of the searches in flight. */
   private final Set<Integer> searchedGroups = new HashSet<>();
 
-  /** The groups without a reader that have got a followed slot, and a time before they did. */
-  private final Map<Integer, Long> handoffNanosByGroup = new HashMap<>();
+  /** The groups without a reader that have got followed slots, and those slots. */
+  private final Map<Integer, BitSet> movedSlotsByGroup = new HashMap<>();
 
   private RoutingEngine engine;
   private boolean isClosed;
   private boolean isSearchScheduled;
-
-  /** While a followed slot has no known owner: a time at which its last owner still served it. */
-  private OptionalLong lossNanos = OptionalLong.empty();
 
   /** Its methods may close the reader. */
   interface Listener {
@@ -67,6 +62,9 @@ final class MessageReader {
 
     /** Messages may have been missed. The listener must close the reader. */
     void onGap();
+
+    /** A replica refuses the password of the engine. */
+    void onPasswordRejected();
 
     void onTick();
   }
@@ -89,9 +87,7 @@ final class MessageReader {
 
   /** Returns whether no message that the owners of {@code slots} commit from now on is missed. */
   boolean isFollowing(BitSet slots) {
-    BitSet missingSlots = (BitSet) slots.clone();
-    missingSlots.andNot(followedSlots);
-    return missingSlots.isEmpty();
+    return followedSlots.containsAll(slots);
   }
 
   /** The calls of the old engine fail, and are repeated from the same positions. */
@@ -122,6 +118,10 @@ final class MessageReader {
     if (!isClosed && hasCode(reply, "ROLLEDBACK")) {
       engine.clearWatermarks();
       listener.onGap();
+    } else if (!isClosed
+        && reply instanceof Reply.SimpleError error
+        && error.message().contains("WRONGPASS")) {
+      listener.onPasswordRejected(); // The engine reports it as the cause of a timeout.
     }
     runUnlessClosed(handler);
   }
@@ -135,13 +135,12 @@ final class MessageReader {
   /** Asks for the owners of the needed slots that no group is known to serve. */
   private void searchOwners() {
     BitSet missingSlots = (BitSet) neededSlots.clone();
-    readersByGroup.values().forEach(reader -> missingSlots.andNot(reader.servedSlots));
-    if (!missingSlots.intersects(followedSlots)) {
-      lossNanos = OptionalLong.empty();
+    for (GroupReader reader : readersByGroup.values()) {
+      BitSet servedSlots = (BitSet) neededSlots.clone();
+      servedSlots.and(reader.servedSlots);
+      followedSlots.addSlots(servedSlots, reader.latestStart);
+      missingSlots.andNot(servedSlots);
     }
-    BitSet servedSlots = (BitSet) neededSlots.clone();
-    servedSlots.andNot(missingSlots);
-    followedSlots.or(servedSlots);
     missingSlots.stream()
         .forEach(slot -> {
           int groupHint = engine.findGroupHint(slot);
@@ -165,18 +164,9 @@ final class MessageReader {
   }
 
   private void searchOwner(int slot, int groupHint) {
-    long startNanos = host.getNanos();
-    // A slot may also have left a group that has not reported that yet.
-    long sinceNanos =
-        LongStream.concat(
-                lossNanos.stream(),
-                readersByGroup.values().stream()
-                    .filter(reader -> reader.servedSlots.intersects(followedSlots))
-                    .mapToLong(reader -> reader.confirmedNanos))
-            .reduce(startNanos, MessageReader::selectEarlier);
     var _ =
         engine.submit(
-            encodeStart(slot, ANY_GROUP, startNanos - sinceNanos),
+            encodeStart(slot, ANY_GROUP),
             slot,
             false,
             reply ->
@@ -188,31 +178,32 @@ final class MessageReader {
                           reply instanceof Reply.Array ? MessageStart.parseReply(reply) : null;
                       if (start == null
                           || !start.servedSlots().get(slot)
-                          || !tryAddGroup(start, slot, sinceNanos, startNanos)) {
+                          || movedSlotsByGroup.containsKey(start.groupId())
+                          || !tryAddGroup(start, slot)) {
                         scheduleSearch();
                       }
                     }));
   }
 
-  /** Starts to read a group that has got a slot after {@code sinceNanos}, and may have lost it. */
-  private void followHandoff(int slot, int groupId, long sinceNanos) {
-    if (!readersByGroup.containsKey(groupId)) {
-      boolean isRequested = handoffNanosByGroup.containsKey(groupId);
-      handoffNanosByGroup.merge(groupId, sinceNanos, MessageReader::selectEarlier);
-      if (!isRequested) {
-        requestHandoff(slot, groupId);
+  /** Starts to read a group that has got {@code movedSlots}, and may have lost them. */
+  private void followHandoff(BitSet movedSlots, int groupId) {
+    GroupReader reader = readersByGroup.get(groupId);
+    if (reader == null) {
+      BitSet earlierSlots = movedSlotsByGroup.putIfAbsent(groupId, movedSlots);
+      if (earlierSlots == null) {
+        requestHandoff(movedSlots.nextSetBit(0), groupId);
+      } else {
+        earlierSlots.or(movedSlots);
       }
+    } else if (!reader.isStartProven) {
+      listener.onGap();
     }
   }
 
   private void requestHandoff(int slot, int groupId) {
-    Long sinceNanos = handoffNanosByGroup.get(groupId);
-    if (sinceNanos == null) {
-      return;
-    }
-    long startNanos = host.getNanos();
+    int movedCount = requireNonNull(movedSlotsByGroup.get(groupId)).cardinality();
     engine.submitToGroup(
-        encodeStart(slot, groupId, startNanos - sinceNanos),
+        encodeStart(slot, groupId),
         slot,
         groupId,
         reply ->
@@ -220,61 +211,42 @@ final class MessageReader {
                 reply,
                 () -> {
                   if (hasCode(reply, MessageBatch.REMOVED_CODE)) {
-                    handoffNanosByGroup.remove(groupId);
+                    listener.onGap();
                   } else if (reply instanceof Reply.SimpleError
-                      || !tryAddGroup(
-                          MessageStart.parseReply(reply), slot, sinceNanos, startNanos)) {
+                      || requireNonNull(movedSlotsByGroup.get(groupId)).cardinality() != movedCount
+                      || !tryAddGroup(MessageStart.parseReply(reply), slot)) {
                     schedule(SEARCH_DELAY_NANOS, () -> requestHandoff(slot, groupId));
                   }
                 }));
   }
 
-  /**
-   * Returns false if {@code start} must be requested again.
-   *
-   * @param sinceNanos the time from which its request has asked for messages
-   * @param startNanos the time of that request
-   */
-  private boolean tryAddGroup(MessageStart start, int slot, long sinceNanos, long startNanos) {
+  /** Returns false if {@code start} must be requested again. */
+  private boolean tryAddGroup(MessageStart start, int slot) {
     GroupReader reader = readersByGroup.get(start.groupId());
     if (reader == null) {
-      Long handoffNanos = handoffNanosByGroup.get(start.groupId());
-      boolean hasMovedSlots = handoffNanos != null || start.servedSlots().intersects(followedSlots);
-      if ((hasMovedSlots && host.getNanos() - startNanos > MAX_SEARCH_NANOS)
-          || (handoffNanos != null && handoffNanos - sinceNanos < 0)) {
-        return false;
-      }
-      if (hasMovedSlots && start.earlierIndex() == MessageStart.UNKNOWN_INDEX) {
+      long startIndex = followedSlots.findStartIndex(start, movedSlotsByGroup.remove(start.groupId()));
+      if (startIndex == MessageStart.UNKNOWN_INDEX) {
         listener.onGap();
         return true;
       }
-      reader =
-          new GroupReader(
-              start, slot, hasMovedSlots ? start.earlierIndex() : start.committedIndex());
-      reader.confirmedNanos = hasMovedSlots ? sinceNanos : startNanos;
+      reader = new GroupReader(start, slot, startIndex);
       readersByGroup.put(start.groupId(), reader);
-      handoffNanosByGroup.remove(start.groupId());
+    } else if (start.committedIndex() < reader.handoffIndex) {
+      return false; // It may name a slot whose release has already been read.
     }
-    reader.servedSlots.or(start.servedSlots());
+    reader.latestStart = start;
+    reader.servedSlots = (BitSet) start.servedSlots().clone();
     reader.read();
     searchOwners();
     return true;
-  }
-
-  private static long selectEarlier(long firstNanos, long secondNanos) {
-    return firstNanos - secondNanos < 0 ? firstNanos : secondNanos;
   }
 
   private static boolean hasCode(Reply reply, String code) {
     return reply instanceof Reply.SimpleError error && error.code().equals(code);
   }
 
-  private static byte[][] encodeStart(int slot, int groupId, long ageNanos) {
-    return encodeCommand(
-        "START",
-        slot,
-        groupId,
-        encodeWord(TimeUnit.NANOSECONDS.toMillis(ageNanos + MAX_SEARCH_NANOS) + 1));
+  private static byte[][] encodeStart(int slot, int groupId) {
+    return encodeCommand("START", slot, groupId, encodeWord(0));
   }
 
   private static byte[][] encodeCommand(
@@ -295,10 +267,16 @@ final class MessageReader {
 
   /** Reads one group, with one call at a time. */
   private final class GroupReader {
+    /** Those of {@link #latestStart} that the group has kept since. Only that names their epochs. */
     BitSet servedSlots = new BitSet();
 
-    /** What the group had committed at this time has been read. */
-    long confirmedNanos;
+    MessageStart latestStart;
+
+    /** The end of the last batch with a release. */
+    long handoffIndex;
+
+    /** See {@link FollowedSlots#canProveStart}. */
+    final boolean isStartProven;
 
     private final int groupId;
     private final String historyId;
@@ -313,6 +291,8 @@ final class MessageReader {
     private boolean isReadDue;
 
     GroupReader(MessageStart start, int slot, long lastIndex) {
+      latestStart = start;
+      isStartProven = followedSlots.canProveStart(start);
       groupId = start.groupId();
       historyId = start.historyId();
       this.slot = slot;
@@ -332,7 +312,6 @@ final class MessageReader {
         return;
       }
       isReading = true;
-      long startNanos = host.getNanos();
       engine.submitToGroup(
           encodeCommand(
               "READ",
@@ -344,10 +323,10 @@ final class MessageReader {
               encodeWord(wakeId)),
           slot,
           groupId,
-          reply -> takeReply(reply, () -> finishRead(startNanos, reply)));
+          reply -> takeReply(reply, () -> finishRead(reply)));
     }
 
-    private void finishRead(long startNanos, Reply reply) {
+    private void finishRead(Reply reply) {
       isReading = false;
       boolean isRemoved = hasCode(reply, MessageBatch.REMOVED_CODE);
       if (isRemoved && isDrained) {
@@ -357,36 +336,35 @@ final class MessageReader {
         listener.onGap();
       } else if (reply instanceof Reply.SimpleError) {
         // A ballot may give its slots to another group while it is down.
-        updateSlots(new BitSet());
+        retainSlots(new BitSet());
       } else {
-        takeBatch(MessageBatch.parseReply(reply), startNanos);
+        takeBatch(MessageBatch.parseReply(reply));
       }
     }
 
-    private void takeBatch(MessageBatch batch, long startNanos) {
+    private void takeBatch(MessageBatch batch) {
       batch.messages().forEach(listener::onMessage);
       lastIndex = batch.lastIndex();
+      BitSet keptSlots = (BitSet) batch.servedSlots().clone();
       for (MessageBatch.Handoff handoff : batch.handoffs()) {
-        int movedSlot = followedSlots.nextSetBit(handoff.firstSlot());
-        if (movedSlot >= 0 && movedSlot <= handoff.lastSlot()) {
-          followHandoff(movedSlot, handoff.recipientId(), confirmedNanos);
+        handoffIndex = lastIndex;
+        keptSlots.clear(handoff.firstSlot(), handoff.lastSlot() + 1);
+        BitSet movedSlots = followedSlots.selectMovedSlots(handoff);
+        if (!movedSlots.isEmpty()) {
+          runUnlessClosed(() -> followHandoff(movedSlots, handoff.recipientId()));
         }
       }
       isDrained = batch.isComplete() && !batch.servedSlots().intersects(neededSlots);
-      updateSlots(batch.servedSlots());
-      confirmedNanos = batch.isComplete() ? startNanos : confirmedNanos;
+      runUnlessClosed(() -> retainSlots(keptSlots));
       if (isReadDue) {
-        read();
+        runUnlessClosed(this::read);
       }
     }
 
-    private void updateSlots(BitSet slots) {
-      if (!slots.equals(servedSlots)) {
-        if (servedSlots.intersects(followedSlots)) {
-          lossNanos =
-              OptionalLong.of(selectEarlier(confirmedNanos, lossNanos.orElse(confirmedNanos)));
-        }
-        servedSlots = slots;
+    private void retainSlots(BitSet keptSlots) {
+      int earlierCount = servedSlots.cardinality();
+      servedSlots.and(keptSlots);
+      if (servedSlots.cardinality() < earlierCount) {
         searchOwners();
       }
     }

@@ -95,6 +95,11 @@ final class Subscriptions {
     hub.removeSubscriber(this);
   }
 
+  /** Returns the connection's current password, which {@code AUTH} can change. */
+  @Nullable Credential findCredential() {
+    return connection.getSession().findCredential();
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -140,9 +145,8 @@ final class Subscriptions {
       names.add(name);
       changes.add(createChange(kind, "subscribe", name));
     }
-    Credential credential = connection.getSession().findCredential();
     return Exchange.ofBarrier(() ->
-        hub.addSubscriptions(this, credential, kind, changes)
+        hub.addSubscriptions(this, kind, changes)
             .thenApply(error -> error.map(this::quitAfter).orElse(NO_REPLY)));
   }
 

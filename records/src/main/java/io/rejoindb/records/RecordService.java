@@ -310,7 +310,7 @@ public final class RecordService {
 
     @Override
     public void onOpened(RocksStateStore opened) {
-      requests.getMessageLog().startAt(opened.getAppliedIndex().value());
+      requests.getMessageLog().startAt(opened.getAppliedIndex().value(), opened.getLatestRows());
       store = opened;
     }
 

@@ -57,20 +57,6 @@ class MessageLogRestartTest {
     }
   }
 
-  /** A reader asks the recipient of a moved slot for the messages since its last read. */
-  @Test
-  @ExpectedToFail(
-      value = "The store does not record the time of the last message",
-      withExceptions = AssertionError.class)
-  void readerStartsAtATimeBeforeTheRestart() throws IOException {
-    try (TestReplica restarted = new TestReplica(restartDirectory)) {
-      MessageLog log = restarted.service.getRequestService().getMessageLog();
-
-      assertThat(log.findIndexBefore(Duration.ofHours(1).toNanos()))
-          .isNotEqualTo(MessageStart.UNKNOWN_INDEX);
-    }
-  }
-
   /** Returns null for a gap, at which the reader's process closes all its subscribers. */
   private static MessageLog.@Nullable Messages readMessages(TestReplica replica, long index) {
     MessageLog log = replica.service.getRequestService().getMessageLog();

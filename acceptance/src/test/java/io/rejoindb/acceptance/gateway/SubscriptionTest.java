@@ -1,5 +1,16 @@
 package io.rejoindb.acceptance.gateway;
 
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import io.rejoindb.config.Secrets;
+import io.rejoindb.config.AccessRole;
+import io.rejoindb.acceptance.fixture.Conditions;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.HexFormat;
+import java.security.MessageDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Clusters;
@@ -34,6 +45,61 @@ class SubscriptionTest {
           .containsExactlyInAnyOrder("1", "[message, news, first]");
       assertThat(client.sendPipeline("UNSUBSCRIBE news", "PUBLISH news second"))
           .containsExactly("[unsubscribe, news, 0]", "0");
+    }
+  }
+
+  @Test
+  void messageForANamespaceIsAcceptedOnlyInItsSlot() throws Exception {
+    LocalCluster cluster = startCluster();
+    TextConnection subscriber = connect(cluster.startGateway("--namespace=b"));
+    TextConnection outsider = connect(cluster.startGateway());
+    subscriber.call("SUBSCRIBE news");
+    String script = "EVAL return(redis.call('PUBLISH',ARGV[1],'script')) 1 ";
+
+    assertThat(connect(findLeader(cluster, 1)).call("PUBLISH {b}:0:news lost")).startsWith("MOVED");
+    assertThat(outsider.call(script + "a {b}:0:news")).contains("same slot");
+    assertThat(outsider.sendPipeline("MULTI", "INCR a", "PUBLISH {b}:0:news lost", "EXEC"))
+        .last()
+        .asString()
+        .startsWith("CROSSSLOT");
+    assertThat(outsider.sendPipeline(script + "a {b}:news", script + "b {b}:0:news"))
+        .containsExactly("0", "0");
+    assertThat(subscriber.readReply()).isEqualTo("[message, news, script]");
+  }
+
+  @Test
+  void deliveriesSurviveAPasswordRotation() throws Exception {
+    LocalCluster cluster = startCluster();
+    Secrets secrets = cluster.getConfig().getSecrets();
+    Path hashesFile = secrets.getPasswordHashesFile();
+    String hashes = Files.readString(hashesFile);
+    byte[] oldHash = MessageDigest.getInstance("SHA-256").digest("old".getBytes(UTF_8));
+    Files.writeString(hashesFile, hashes + "\napplication " + HexFormat.of().formatHex(oldHash));
+    List<TextConnection> probes = new ArrayList<>();
+    ServerProcess gateway = cluster.startGateway();
+    for (ServerProcess server : List.of(findLeader(cluster, 0), findLeader(cluster, 1), gateway)) {
+      TextConnection probe = connect(server);
+      Conditions.waitUntil("the added password", () -> tryAuthenticate(probe, "old"));
+      probes.add(probe);
+    }
+    TextConnection subscriber = connect(gateway);
+    subscriber.sendPipeline("HELLO 3 AUTH application old", "SUBSCRIBE news");
+
+    assertThat(tryAuthenticate(subscriber, secrets.readPassword(AccessRole.APPLICATION))).isTrue();
+    Files.writeString(hashesFile, hashes);
+    for (TextConnection probe : probes) {
+      assertThatThrownBy(probe::readReply).hasMessageContaining("closed the connection");
+    }
+    connect(gateway).call("PUBLISH news later");
+
+    assertThat(subscriber.readReply()).isEqualTo("[message, news, later]");
+  }
+
+  private static boolean tryAuthenticate(TextConnection client, String password) {
+    try {
+      return client.call("AUTH application " + password).equals("OK");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.commands.channel;
 
+import java.util.stream.LongStream;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.SlotRanges;
 import java.util.ArrayList;
@@ -27,19 +28,33 @@ public record MessageBatch(
 
   private static final int HEADER_FIELD_COUNT = 4;
 
-  /** The group has released the slots up to and including {@code lastSlot} to another. */
-  public record Handoff(int firstSlot, int lastSlot, int recipientId) {
+  /**
+   * The group has released the slots up to and including {@code lastSlot} to another.
+   *
+   * @param epoch the one that they get, or {@link Long#MAX_VALUE} from a leader of release 0.3.0
+   */
+  public record Handoff(int firstSlot, int lastSlot, int recipientId, long epoch) {
     Reply toReply() {
-      return Reply.array(
-          Reply.integer(firstSlot), Reply.integer(lastSlot), Reply.integer(recipientId));
+      return encodeNumbers(firstSlot, lastSlot, recipientId, epoch);
     }
 
     static Handoff parseReply(Reply reply) {
-      int[] numbers =
-          ((Reply.Array) reply)
-              .elements().stream().mapToInt(each -> (int) ((Reply.Int) each).value()).toArray();
-      return new Handoff(numbers[0], numbers[1], numbers[2]);
+      long[] numbers = parseNumbers(reply);
+      return new Handoff(
+          (int) numbers[0],
+          (int) numbers[1],
+          (int) numbers[2],
+          numbers.length > 3 ? numbers[3] : Long.MAX_VALUE);
     }
+  }
+
+  static Reply encodeNumbers(long... numbers) {
+    return Reply.array(LongStream.of(numbers).<Reply>mapToObj(Reply::integer).toList());
+  }
+
+  static long[] parseNumbers(Reply reply) {
+    return ((Reply.Array) reply)
+        .elements().stream().mapToLong(each -> ((Reply.Int) each).value()).toArray();
   }
 
   public Reply toReply() {

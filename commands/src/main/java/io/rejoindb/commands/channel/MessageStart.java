@@ -1,5 +1,7 @@
 package io.rejoindb.commands.channel;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.SlotRanges;
 import java.util.BitSet;
@@ -9,11 +11,23 @@ import java.util.List;
  * The reply to {@code RJ.MESSAGES START}: where to begin reading a group's messages.
  *
  * @param committedIndex covers every write that the group has acknowledged
- * @param earlierIndex precedes the messages of the requested age, or is {@link #UNKNOWN_INDEX}
+ * @param earlierIndex precedes the messages of the requested age, or is {@link #UNKNOWN_INDEX}; only
+ *     readers of release 0.3.0 use it
+ * @param claims null from a leader of that release
  */
 public record MessageStart(
-    int groupId, String historyId, BitSet servedSlots, long committedIndex, long earlierIndex) {
+    int groupId, String historyId, BitSet servedSlots, long committedIndex, long earlierIndex, @Nullable Claims claims) {
   public static final long UNKNOWN_INDEX = -1;
+
+  private static final int FIRST_CLAIMS_FIELD = 5;
+
+  /**
+   * The slots of a group, by their epochs.
+   *
+   * @param served those of {@link #servedSlots}
+   * @param all also its imports and releases, and all earlier claims that it knows
+   */
+  public record Claims(List<SlotClaim> served, List<SlotClaim> all) {}
 
   public Reply toReply() {
     return Reply.array(
@@ -21,7 +35,9 @@ public record MessageStart(
         Reply.bulk(historyId),
         Reply.bulk(SlotRanges.formatSlots(servedSlots)),
         Reply.integer(committedIndex),
-        Reply.integer(earlierIndex));
+        Reply.integer(earlierIndex),
+        SlotClaim.encodeClaims(requireNonNull(claims).served),
+        SlotClaim.encodeClaims(claims.all));
   }
 
   public static MessageStart parseReply(Reply reply) {
@@ -31,6 +47,11 @@ public record MessageStart(
         ((Reply.Bulk) fields.get(1)).toText(),
         SlotRanges.parseSlots(((Reply.Bulk) fields.get(2)).toText()),
         ((Reply.Int) fields.get(3)).value(),
-        ((Reply.Int) fields.get(4)).value());
+        ((Reply.Int) fields.get(4)).value(),
+        fields.size() == FIRST_CLAIMS_FIELD
+            ? null
+            : new Claims(
+                SlotClaim.parseClaims(fields.get(FIRST_CLAIMS_FIELD)),
+                SlotClaim.parseClaims(fields.get(FIRST_CLAIMS_FIELD + 1))));
   }
 }

@@ -1,5 +1,6 @@
 package io.rejoindb.commands.namespace;
 
+import static io.rejoindb.commands.syntax.NamespaceSyntax.NAME;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.commands.spec.CommandFlag;
@@ -28,9 +29,6 @@ import java.util.stream.Stream;
  */
 public final class Namespace {
   public static final int DATABASE_COUNT = 16;
-
-  /** No character of it has a meaning in a glob pattern or a hash tag. */
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
 
   private static final Pattern PREFIX = Pattern.compile("\\{(" + NAME + ")}:(1[0-5]|\\d):");
 

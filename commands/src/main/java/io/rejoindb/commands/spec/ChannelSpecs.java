@@ -1,5 +1,7 @@
 package io.rejoindb.commands.spec;
 
+import io.rejoindb.commands.syntax.NamespaceSyntax;
+import io.rejoindb.commands.syntax.Arguments;
 import java.util.List;
 
 /** The commands that publish. Those that subscribe are local commands. */
@@ -8,12 +10,21 @@ final class ChannelSpecs {
 
   static List<CommandSpec> createSpecs() {
     SpecGroup group = new SpecGroup("pubsub");
-    // Any group can log its message, so it fits into a transaction or a script of any slot.
     group
         .addWrite("publish", 3)
-        .setKeyLocator(_ -> ArgumentPositions.NONE)
+        .setKeyLocator(ChannelSpecs::locateKeys)
         .addFlags(CommandFlag.PUBLISHES);
     group.addWrite("spublish", 3).addFlags(CommandFlag.PUBLISHES);
     return group.buildSpecs();
+  }
+
+  /**
+   * Any group can log a message, so it fits into a transaction or a script of any slot. A
+   * namespace's channel counts as a key, because its subscribers read only the owner of its slot.
+   */
+  private static ArgumentPositions locateKeys(Arguments arguments) {
+    return NamespaceSyntax.isStoredChannel(arguments.getBytes(1))
+        ? ArgumentPositions.at(1)
+        : ArgumentPositions.NONE;
   }
 }

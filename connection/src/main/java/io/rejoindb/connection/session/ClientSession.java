@@ -31,8 +31,8 @@ public final class ClientSession {
   private RespVersion version = RespVersion.RESP2;
   private @Nullable AccessRole role;
 
-  /** The password that gave the connection its role, if one did. */
-  private @Nullable Credential credential;
+  /** The password that gave the connection its role, if one did. Any thread may read it. */
+  private volatile @Nullable Credential credential;
 
   private String name = "";
   private String libraryName = "";

@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.command;
 
+import io.rejoindb.config.SlotOwnership;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -109,12 +110,17 @@ final class MessageCommands {
   /** {@code RJ.MESSAGES START key group age-milliseconds}. */
   private static Reply executeStart(ClientState client, CommittedState state, Arguments arguments) {
     long ageNanos = TimeUnit.MILLISECONDS.toNanos(arguments.getLong(4));
+    // Read first. It can be one entry ahead of the ownership, and such an entry has no message.
+    long committedIndex = state.getIndex().value();
+    SlotOwnership ownership = requireNonNull(state.findOwnership());
+    MessageLog log = client.getContext().requests().getMessageLog();
     return new MessageStart(
             client.getContext().topology().getOwnGroup().value(),
             state.getHistory().id().toString(),
-            listServedSlots(state),
-            state.getIndex().value(),
-            client.getContext().requests().getMessageLog().findIndexBefore(ageNanos))
+            listServedSlots(ownership),
+            committedIndex,
+            log.findIndexBefore(ageNanos),
+            log.listClaims(ownership, CommittedState.listServedRanges(ownership)))
         .toReply();
   }
 
@@ -127,7 +133,7 @@ final class MessageCommands {
       return GAP;
     }
     // Read first, so that the committed index covers the loss of a slot.
-    BitSet servedSlots = listServedSlots(state);
+    BitSet servedSlots = listServedSlots(state.findOwnership());
     long committedIndex = state.getIndex().value();
     if (arguments.getLong(5) > committedIndex) {
       return NOT_READY;
@@ -159,9 +165,9 @@ final class MessageCommands {
     return session != null && state != null && state.findOwnership() != null ? state : null;
   }
 
-  private static BitSet listServedSlots(CommittedState state) {
+  private static BitSet listServedSlots(@Nullable SlotOwnership ownership) {
     BitSet slots = new BitSet();
-    CommittedState.listServedRanges(state.findOwnership())
+    CommittedState.listServedRanges(ownership)
         .forEach(range -> slots.set(range.slots().first(), range.slots().last() + 1));
     return slots;
   }

@@ -1,5 +1,13 @@
 package io.rejoindb.records.channel;
 
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.commands.channel.SlotClaim;
+import java.util.stream.Collectors;
+import io.rejoindb.store.RowReader;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.channel.ChannelMessage;
@@ -38,7 +46,7 @@ public final class MessageLog {
   /** By the id of their connection. Each runs once. */
   private final Map<Long, Runnable> waiters = new LinkedHashMap<>();
 
-  private Set<SlotAssignment> assignments = Set.of();
+  private List<SlotAssignment> assignments = List.of();
   private long sizeBytes;
   private long appliedIndex = -1;
 
@@ -46,9 +54,12 @@ public final class MessageLog {
   private long startIndex;
   private long startNanos;
 
+  /** For each slot, the highest epoch of the group's assignments up to {@link #startIndex}. */
+  private SlotOwnership startOwnership = SlotOwnership.createInitial(List.of());
+
   private record Entry(
       List<ChannelMessage> messages,
-      List<MessageBatch.Handoff> handoffs,
+      List<SlotAssignment> addedAssignments,
       long appliedNanos,
       long sizeBytes) {}
 
@@ -62,13 +73,15 @@ public final class MessageLog {
   }
 
   /** Declares that the store has opened at {@code index}, perhaps from a snapshot. */
-  public synchronized void startAt(long index) {
+  public synchronized void startAt(long index, RowReader rows) {
     if (index != appliedIndex) {
       entriesByIndex.clear();
       sizeBytes = 0;
       appliedIndex = index;
       startIndex = index;
       startNanos = clock.getAsLong();
+      startOwnership = OwnershipRows.readOwnership(rows, List.of());
+      assignments = startOwnership.assignments();
     }
   }
 
@@ -111,6 +124,34 @@ public final class MessageLog {
         : MessageStart.UNKNOWN_INDEX;
   }
 
+  /** Returns where the group's claims begin. {@code committed} may be ahead of this log. */
+  public synchronized MessageStart.Claims listClaims(
+      SlotOwnership committed, List<SlotAssignment> servedRanges) {
+    List<SlotClaim> claims = createClaims(startOwnership.assignments(), MessageStart.UNKNOWN_INDEX);
+    entriesByIndex.forEach((index, entry) -> {
+      if (!entry.addedAssignments.isEmpty()) {
+        claims.addAll(createClaims(entry.addedAssignments, index - 1));
+      }
+    });
+    claims.addAll(createClaims(committed.assignments(), appliedIndex));
+    for (SlotMove move : committed.moves()) {
+      if (move.isImport()) {
+        move.slots().ranges().forEach(slots -> claims.add(createClaim(slots, move.epoch(), appliedIndex)));
+      }
+    }
+    return new MessageStart.Claims(createClaims(servedRanges, appliedIndex), claims);
+  }
+
+  private static List<SlotClaim> createClaims(List<SlotAssignment> assignments, long index) {
+    return assignments.stream()
+        .map(each -> createClaim(each.slots(), each.epoch(), index))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static SlotClaim createClaim(SlotRange slots, SlotEpoch epoch, long index) {
+    return new SlotClaim(slots.first(), slots.last(), epoch.toLong(), index);
+  }
+
   /**
    * Returns the next messages after {@code index} whose channels start with {@code prefix}, or null
    * if some may be missing.
@@ -131,7 +172,7 @@ public final class MessageLog {
         return new Messages(messages, handoffs, entry.getKey() - 1);
       }
       batchBytes += entry.getValue().sizeBytes;
-      handoffs.addAll(entry.getValue().handoffs);
+      addHandoffs(entry.getValue().addedAssignments, handoffs);
       for (ChannelMessage message : entry.getValue().messages) {
         int length = Math.min(prefix.length, message.channel().length);
         if (Arrays.equals(prefix, 0, prefix.length, message.channel(), 0, length)) {
@@ -147,8 +188,8 @@ public final class MessageLog {
     waiters.remove(connectionId);
   }
 
-  /** Returns the releases that {@code entry} adds; after a start, also the earlier ones. */
-  private List<MessageBatch.Handoff> takeHandoffs(DataEntry entry) {
+  /** Returns the assignments that {@code entry} adds, and the rests of those that it splits. */
+  private List<SlotAssignment> takeAssignments(DataEntry entry) {
     byte[] row =
         EntryPayload.isGroupUpdate(entry.payload())
             ? EntryPayload.findValue(entry, OwnershipRows.CONTENT_KEY)
@@ -156,28 +197,34 @@ public final class MessageLog {
     if (row == null) {
       return List.of();
     }
-    Set<SlotAssignment> earlierAssignments = assignments;
-    List<SlotAssignment> logged =
+    Set<SlotAssignment> earlierAssignments = Set.copyOf(assignments);
+    assignments =
         Decoder.decode(ByteBuffer.wrap(row), OwnershipRows::decodeOwnership).assignments();
-    assignments = Set.copyOf(logged);
-    return logged.stream()
-        .filter(each -> each.recipient() != null && !earlierAssignments.contains(each))
-        .map(each ->
+    return assignments.stream().filter(each -> !earlierAssignments.contains(each)).toList();
+  }
+
+  private static void addHandoffs(
+      List<SlotAssignment> assignments, List<MessageBatch.Handoff> handoffs) {
+    for (SlotAssignment each : assignments) {
+      if (each.recipient() != null) {
+        handoffs.add(
             new MessageBatch.Handoff(
                 each.slots().first(),
                 each.slots().last(),
-                requireNonNull(each.recipient()).value()))
-        .toList();
+                each.recipient().value(),
+                each.epoch().toLong()));
+      }
+    }
   }
 
   private void addEntry(DataEntry entry) {
-    List<MessageBatch.Handoff> handoffs = takeHandoffs(entry);
+    List<SlotAssignment> addedAssignments = takeAssignments(entry);
     List<ChannelMessage> messages =
         EntryPayload.readMessages(entry.payload()).stream()
             .map(PublishCommands::decodeMessage)
             .toList();
     long entryBytes =
-        ENTRY_OVERHEAD_BYTES * (1L + handoffs.size())
+        ENTRY_OVERHEAD_BYTES * (1L + addedAssignments.size())
             + messages.stream().mapToLong(ChannelMessage::getSizeBytes).sum();
     sizeBytes += entryBytes;
     while (sizeBytes > MAX_BYTES && !entriesByIndex.isEmpty()) {
@@ -185,8 +232,13 @@ public final class MessageLog {
       sizeBytes -= evicted.getValue().sizeBytes;
       startIndex = evicted.getKey();
       startNanos = evicted.getValue().appliedNanos;
+      for (SlotAssignment each : evicted.getValue().addedAssignments) {
+        startOwnership =
+            startOwnership.assignSlots(
+                new SlotSet(List.of(each.slots())), each.epoch(), each.recipient());
+      }
     }
     entriesByIndex.put(
-        entry.index().value(), new Entry(messages, handoffs, clock.getAsLong(), entryBytes));
+        entry.index().value(), new Entry(messages, addedAssignments, clock.getAsLong(), entryBytes));
   }
 }

@@ -114,7 +114,7 @@ final class SimulatedStore implements StateStore {
   /** Passes the entries from now on to {@code log}. */
   void setMessageLog(MessageLog log) {
     messageLog = log;
-    log.startAt(applied.position().index().value());
+    log.startAt(applied.position().index().value(), rows.getLatestRows());
   }
 
   MemoryRowStore getRows() {

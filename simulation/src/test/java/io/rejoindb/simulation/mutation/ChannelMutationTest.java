@@ -22,7 +22,8 @@ class ChannelMutationTest extends SeededMutationTest {
       delimiter = '~',
       textBlock =
           """
-          a new owner is read from now on ~ MessageReader ~ hasMovedSlots ? start.earlierIndex() : start.committedIndex() ~ start.committedIndex() ~ OpenSubscriptionsMissNothing
+          a new owner is read from now on ~ FollowedSlots ~ startIndex = Math.min(startIndex, claim.index()); ~ {} ~ OpenSubscriptionsMissNothing
+          the buffer omits acquisitions ~ MessageLog ~ claims.addAll(createClaims(entry.addedAssignments, index - 1)); ~ {} ~ OpenSubscriptionsMissNothing
           an entry is read twice ~ MessageLog ~ tailMap(index, false) ~ tailMap(index, true) ~ MessagesArriveOnce
           a limit keeps the message ~ ScriptRun ~ throw new CommandException( ~ return Reply.error( ~ MessagesFollowTheirCommit
           """)

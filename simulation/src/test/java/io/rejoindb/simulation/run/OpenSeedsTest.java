@@ -7,12 +7,9 @@ import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeds that show open bugs. A change of the simulated code can make one pass without a fix. */
+/** Seeds that have shown bugs. A change of the simulated code can make one pass without a fix. */
 class OpenSeedsTest {
   @Test
-  @ExpectedToFail(
-      value = "the new owner's leader dates its messages by a monotonic clock that has jumped",
-      withExceptions = AssertionError.class)
   void subscriberMissesNoMessageIfAClockJumpsInASlotMove() {
     assertSeedPasses(56301863, RunProfile.CHANNELS);
   }
