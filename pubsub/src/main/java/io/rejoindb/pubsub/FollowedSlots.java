@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The slots whose messages a process reads, each with the epoch in which it began to. Every group
- * that claims such a slot in a later epoch must be read from before that claim. No clock takes part.
+ * that claims such a slot in a later epoch must be read from before that claim. No clock takes
+ * part.
  */
 final class FollowedSlots {
   private final BitSet slots = new BitSet();

@@ -1,6 +1,5 @@
 package io.rejoindb.pubsub;
 
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +89,7 @@ public final class MessageHub {
 
   /** Completes with an error, or else once no later message can be missed. */
   CompletableFuture<Optional<Reply>> addSubscriptions(
-      Subscriptions subscriber,
-      SubscriptionKind kind,
-      List<Subscriptions.Change> changes) {
+      Subscriptions subscriber, SubscriptionKind kind, List<Subscriptions.Change> changes) {
     CompletableFuture<Optional<Reply>> result = new CompletableFuture<>();
     execute(() -> {
       if (subscriber.isClosed()) {
@@ -100,8 +98,7 @@ public final class MessageHub {
         result.complete(Optional.empty());
         return;
       }
-      Member member =
-          members.computeIfAbsent(subscriber, _ -> new Member(new HashSet<>()));
+      Member member = members.computeIfAbsent(subscriber, _ -> new Member(new HashSet<>()));
       PendingSubscription pending =
           new PendingSubscription(
               listSlots(kind, changes), () -> activate(subscriber, member, kind, changes), result);

@@ -1,7 +1,7 @@
 package io.rejoindb.pubsub;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.client.EngineHost;
 import io.rejoindb.client.RoutingEngine;
@@ -15,10 +15,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -224,7 +222,8 @@ final class MessageReader {
   private boolean tryAddGroup(MessageStart start, int slot) {
     GroupReader reader = readersByGroup.get(start.groupId());
     if (reader == null) {
-      long startIndex = followedSlots.findStartIndex(start, movedSlotsByGroup.remove(start.groupId()));
+      long startIndex =
+          followedSlots.findStartIndex(start, movedSlotsByGroup.remove(start.groupId()));
       if (startIndex == MessageStart.UNKNOWN_INDEX) {
         listener.onGap();
         return true;
@@ -267,7 +266,9 @@ final class MessageReader {
 
   /** Reads one group, with one call at a time. */
   private final class GroupReader {
-    /** Those of {@link #latestStart} that the group has kept since. Only that names their epochs. */
+    /**
+     * Those of {@link #latestStart} that the group has kept since. Only that names their epochs.
+     */
     BitSet servedSlots = new BitSet();
 
     MessageStart latestStart;

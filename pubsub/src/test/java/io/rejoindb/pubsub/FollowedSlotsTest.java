@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Slot 0 is followed since epoch 5. Another group, which has committed index 100, is to be read. */
+/**
+ * Slot 0 is followed since epoch 5. Another group, which has committed index 100, is to be read.
+ */
 class FollowedSlotsTest {
   private static final BitSet FIRST_SLOT = BitSet.valueOf(new long[] {1});
 
@@ -35,7 +37,8 @@ class FollowedSlotsTest {
     followed.addSlots(FIRST_SLOT, createStart(FIRST_SLOT, "0:5:10"));
 
     assertThat(
-            followed.findStartIndex(createStart(new BitSet(), claims), hasHandoff ? FIRST_SLOT : null))
+            followed.findStartIndex(
+                createStart(new BitSet(), claims), hasHandoff ? FIRST_SLOT : null))
         .as(description)
         .isEqualTo(expectedIndex);
   }

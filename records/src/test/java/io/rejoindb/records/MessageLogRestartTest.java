@@ -2,12 +2,10 @@ package io.rejoindb.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.commands.channel.MessageStart;
 import io.rejoindb.records.channel.MessageLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

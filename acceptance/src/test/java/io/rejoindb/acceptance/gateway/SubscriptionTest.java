@@ -1,24 +1,24 @@
 package io.rejoindb.acceptance.gateway;
 
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import io.rejoindb.config.Secrets;
-import io.rejoindb.config.AccessRole;
-import io.rejoindb.acceptance.fixture.Conditions;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.HexFormat;
-import java.security.MessageDigest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.Secrets;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

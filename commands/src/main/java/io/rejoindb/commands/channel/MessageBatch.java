@@ -1,11 +1,11 @@
 package io.rejoindb.commands.channel;
 
-import java.util.stream.LongStream;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.SlotRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The reply to {@code RJ.MESSAGES READ}.

@@ -1,22 +1,28 @@
 package io.rejoindb.commands.channel;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.SlotRanges;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to {@code RJ.MESSAGES START}: where to begin reading a group's messages.
  *
  * @param committedIndex covers every write that the group has acknowledged
- * @param earlierIndex precedes the messages of the requested age, or is {@link #UNKNOWN_INDEX}; only
- *     readers of release 0.3.0 use it
+ * @param earlierIndex precedes the messages of the requested age, or is {@link #UNKNOWN_INDEX};
+ *     only readers of release 0.3.0 use it
  * @param claims null from a leader of that release
  */
 public record MessageStart(
-    int groupId, String historyId, BitSet servedSlots, long committedIndex, long earlierIndex, @Nullable Claims claims) {
+    int groupId,
+    String historyId,
+    BitSet servedSlots,
+    long committedIndex,
+    long earlierIndex,
+    @Nullable Claims claims) {
   public static final long UNKNOWN_INDEX = -1;
 
   private static final int FIRST_CLAIMS_FIELD = 5;

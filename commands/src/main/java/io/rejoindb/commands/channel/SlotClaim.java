@@ -15,7 +15,8 @@ public record SlotClaim(int firstSlot, int lastSlot, long epoch, long index) {
     return Reply.array(
         claims.stream()
             .map(claim ->
-                MessageBatch.encodeNumbers(claim.firstSlot, claim.lastSlot, claim.epoch, claim.index))
+                MessageBatch.encodeNumbers(
+                    claim.firstSlot, claim.lastSlot, claim.epoch, claim.index))
             .toList());
   }
 
@@ -23,7 +24,8 @@ public record SlotClaim(int firstSlot, int lastSlot, long epoch, long index) {
     return ((Reply.Array) reply)
         .elements().stream()
             .map(MessageBatch::parseNumbers)
-            .map(numbers -> new SlotClaim((int) numbers[0], (int) numbers[1], numbers[2], numbers[3]))
+            .map(numbers ->
+                new SlotClaim((int) numbers[0], (int) numbers[1], numbers[2], numbers[3]))
             .toList();
   }
 }

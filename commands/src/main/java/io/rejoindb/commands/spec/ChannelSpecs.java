@@ -1,7 +1,7 @@
 package io.rejoindb.commands.spec;
 
-import io.rejoindb.commands.syntax.NamespaceSyntax;
 import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.NamespaceSyntax;
 import java.util.List;
 
 /** The commands that publish. Those that subscribe are local commands. */

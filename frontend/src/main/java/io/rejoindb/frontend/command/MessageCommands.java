@@ -1,6 +1,5 @@
 package io.rejoindb.frontend.command;
 
-import io.rejoindb.config.SlotOwnership;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.rejoindb.commands.channel.MessageStart;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.consensus.model.GroupId;

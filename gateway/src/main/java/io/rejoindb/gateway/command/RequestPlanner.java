@@ -64,7 +64,11 @@ public final class RequestPlanner {
       return isKeyless(command, slot) ? request.markBarrier() : request;
     }
     if (spec.getDistribution() == Distribution.SINGLE_SLOT) {
-      throw createCrossSlotError();
+      ClientRequest renewal = LockRenewalRequest.tryCreate(spec, command.words());
+      if (renewal == null) {
+        throw createCrossSlotError();
+      }
+      return renewal;
     }
     return new SplitRequest(spec, command.words());
   }

@@ -2,6 +2,7 @@ package io.rejoindb.gateway.ordering;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
@@ -29,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted replies to the calls of one connection. The simulator has the random cases. */
@@ -100,6 +102,42 @@ class SequencerTest {
 
     assertThat(listCalls()).isEmpty();
     assertThat(replies).hasSize(3).allMatch(Failures::isFailure);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          for i = 1, #KEYS, 1 do if (redis.call('hexists', | 2 a b 30 x y | 1 a 30 x | 1 b 30 y
+          local j = 1 for i = 1, #KEYS, 2 do | 4 a {a} b {b} 30 x y | 2 a {a} 30 x | 2 b {b} 30 y
+          local argIdx = 2 for i = 1, #KEYS, 2 do | 4 a {a} b {b} 30 2 x y 1 z | 2 a {a} 30 2 x y | 2 b {b} 30 1 z
+          """)
+  void renewalOfLocksRunsInTheSlotOfEach(
+      String loop, String arguments, String firstArguments, String secondArguments) {
+    String source =
+        "local result = {} "
+            + loop
+            + " redis.call('pexpire', KEYS[i], ARGV[1]) end; return result;";
+    sequencer.addRequest(planScript(source, arguments), environment, replies::add);
+    sequencer.advance();
+    answerCall("EVAL " + source + " " + secondArguments, Reply.array(Reply.integer(0)));
+    answerCall("EVAL " + source + " " + firstArguments, Reply.array(ONE));
+
+    assertThat(replies).containsExactly(Reply.array(ONE, Reply.integer(0)));
+    assertThatThrownBy(() -> planScript(source, arguments + " extra"))
+        .hasMessageStartingWith("CROSSSLOT");
+    assertThatThrownBy(() -> planScript(source.replace("pexpire", "set"), arguments))
+        .hasMessageStartingWith("CROSSSLOT");
+  }
+
+  private ClientRequest planScript(String source, String arguments) {
+    return planner.planCommand(
+        CommandSpecs.get("eval"),
+        Stream.concat(Stream.of("EVAL", source), Stream.of(arguments.split(" ", -1)))
+            .map(word -> word.getBytes(UTF_8))
+            .toArray(byte[][]::new));
   }
 
   @Test

@@ -1,22 +1,21 @@
 package io.rejoindb.records.channel;
 
-import io.rejoindb.config.SlotSet;
-import io.rejoindb.config.SlotEpoch;
-import io.rejoindb.config.SlotRange;
-import io.rejoindb.config.SlotMove;
-import io.rejoindb.config.SlotOwnership;
-import io.rejoindb.commands.channel.SlotClaim;
-import java.util.stream.Collectors;
-import io.rejoindb.store.RowReader;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.channel.ChannelMessage;
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
+import io.rejoindb.commands.channel.SlotClaim;
 import io.rejoindb.config.SlotAssignment;
+import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.codec.Decoder;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.store.RowReader;
 import io.rejoindb.store.entry.EntryPayload;
 import io.rejoindb.store.state.OwnershipRows;
 import java.nio.ByteBuffer;
@@ -29,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,7 +136,9 @@ public final class MessageLog {
     claims.addAll(createClaims(committed.assignments(), appliedIndex));
     for (SlotMove move : committed.moves()) {
       if (move.isImport()) {
-        move.slots().ranges().forEach(slots -> claims.add(createClaim(slots, move.epoch(), appliedIndex)));
+        move.slots()
+            .ranges()
+            .forEach(slots -> claims.add(createClaim(slots, move.epoch(), appliedIndex)));
       }
     }
     return new MessageStart.Claims(createClaims(servedRanges, appliedIndex), claims);
@@ -239,6 +241,7 @@ public final class MessageLog {
       }
     }
     entriesByIndex.put(
-        entry.index().value(), new Entry(messages, addedAssignments, clock.getAsLong(), entryBytes));
+        entry.index().value(),
+        new Entry(messages, addedAssignments, clock.getAsLong(), entryBytes));
   }
 }

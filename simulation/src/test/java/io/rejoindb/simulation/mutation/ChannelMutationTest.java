@@ -25,7 +25,7 @@ class ChannelMutationTest extends SeededMutationTest {
           a new owner is read from now on ~ FollowedSlots ~ startIndex = Math.min(startIndex, claim.index()); ~ {} ~ OpenSubscriptionsMissNothing
           the buffer omits acquisitions ~ MessageLog ~ claims.addAll(createClaims(entry.addedAssignments, index - 1)); ~ {} ~ OpenSubscriptionsMissNothing
           an entry is read twice ~ MessageLog ~ tailMap(index, false) ~ tailMap(index, true) ~ MessagesArriveOnce
-          a limit keeps the message ~ ScriptRun ~ throw new CommandException( ~ return Reply.error( ~ MessagesFollowTheirCommit
+          a limit keeps the message ~ ScriptRun ~ throw CommandException.ofRequestLimit( ~ return Reply.error( ~ MessagesFollowTheirCommit
           """)
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement, String invariant)
