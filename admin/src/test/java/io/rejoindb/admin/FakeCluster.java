@@ -1,6 +1,7 @@
 package io.rejoindb.admin;
 
 import io.rejoindb.admin.protocol.AdminAction;
+import io.rejoindb.admin.protocol.CatalogCopy;
 import io.rejoindb.admin.protocol.DigestReport;
 import io.rejoindb.admin.protocol.Json;
 import io.rejoindb.admin.protocol.ProcessConfiguration;
@@ -309,6 +310,9 @@ public final class FakeCluster implements ProcessGateway {
         process.history = History.createInitial(plan.historyId());
         process.proven = true;
         leaders.put(group, name);
+      }
+      case AdminAction.ReadCatalog _ -> {
+        return RequestResult.accept(Json.format(new CatalogCopy(0, 0, "")));
       }
       case AdminAction.BallotStep step -> {
         return RequestResult.accept(

@@ -39,6 +39,7 @@ import io.rejoindb.records.keyspace.TokenPolicy;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.string.StringWrites;
+import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.storage.image.ImageFile;
 import io.rejoindb.store.overlay.RowOverlay;
 import io.rejoindb.store.rocks.RocksStateStore;
@@ -255,6 +256,10 @@ public final class ArchivedCluster implements AutoCloseable {
     public boolean continuesBackup(String backupName) throws IOException {
       return writer.continuesIndex(
           repository.readManifest(backupName).findGroup(id).orElseThrow().position().index());
+    }
+
+    public void mergeCatalog(IndexCatalog catalog, double seconds) throws IOException {
+      commitEntry(seconds, keyspace -> keyspace.mergeIndexCatalog(catalog));
     }
 
     public SlotOwnership getOwnership() {

@@ -5,18 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
+import io.rejoindb.client.IndexSchema;
 import io.rejoindb.client.RejoinClient;
+import io.rejoindb.client.Search;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
 import io.rejoindb.testbed.cluster.LocalCluster;
+import io.rejoindb.testbed.cluster.PortRange;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -102,6 +110,106 @@ class RebuildGroupTest {
         .isEqualTo(largeValue);
     cluster.waitUntilHealthy();
     Cli.assertSucceeds("verify", "--config", configFile);
+  }
+
+  @Test
+  void groupFromABackupHasTheSlotsThatItAcquiredLater() throws Exception {
+    startCluster();
+    Path backups = clusters.createDirectory().resolve("backups");
+    String configOption = "--config=" + cluster.getConfig().getFile();
+    var increment = Commands.increment(OTHER_GROUP_KEY, 1).withToken("moved");
+    String largeValue = "x".repeat(5 << 20);
+    client.execute(increment);
+    client.execute(Commands.set("{a}large", largeValue));
+    callCommand("HSET", "{a}order", "state", "open");
+    client.getIndexes().create(IndexSchema.of("orders", "{a}").withTag("state"));
+    Cli.assertSucceeds("backup", configOption, "--directory=" + backups);
+    client.execute(Commands.increment(OTHER_GROUP_KEY, 1));
+    Cli.assertSucceeds("move-slots", configOption, "--slots=15000-16000", "--to=0");
+    restartOn(createEmptyVolumes());
+
+    assertThat(forceRecover(0, "--from-backup", backups))
+        .contains("slots 15000-16000 had at their former owners")
+        .doesNotContain("EMPTY");
+
+    assertThat(client.execute(increment)).isEqualTo(2);
+    assertThat(client.execute(Commands.increment(OTHER_GROUP_KEY, 0))).isEqualTo(2);
+    assertThat(client.execute(Commands.get("{a}large")).orElseThrow()).hasSize(largeValue.length());
+    assertThat(client.execute(Commands.increment(LOST_KEY, 0))).isOne();
+    assertThat(client.execute(Command.read("DBSIZE".getBytes(UTF_8)).withSlot(0)))
+        .isEqualTo(Reply.integer(4));
+    assertThat(client.getIndexes().search(Search.of("orders", "@state:{open}")).totalCount())
+        .isOne();
+    cluster.waitUntilHealthy();
+    Cli.assertSucceeds("verify", configOption);
+  }
+
+  @Test
+  void groupThatWasAddedAfterTheBackupHasItsSlots() throws Exception {
+    cluster =
+        clusters.start(
+            clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Clusters.STABLE_LEADER));
+    client = clusters.connect(cluster);
+    client.execute(Commands.increment(OTHER_GROUP_KEY, 1));
+    String configOption = "--config=" + cluster.getConfig().getFile();
+    Path backups = clusters.createDirectory();
+    Cli.assertSucceeds("backup", configOption, "--directory=" + backups);
+    int basePort = clusters.closeLater(PortRange.reserve(30)).getBasePort();
+    Cli.assertSucceeds(
+        "add-groups", configOption, "--total=2", "--no-wait", "--base-port=" + basePort);
+    cluster.applyGroupChanges();
+    Cli.assertSucceeds("add-groups", configOption, "--total=2");
+    Cli.assertSucceeds("move-slots", configOption, "--slots=15495", "--to=1");
+    Map<MemberName, Path> volumes = new HashMap<>();
+    for (MemberName name : cluster.getLayout().getMembers(new GroupId(1))) {
+      volumes.put(name, cluster.getVolumes().createEmptyVolume(name));
+    }
+    restartOn(volumes);
+
+    Cli.assertSucceeds(
+        "force-recover",
+        configOption,
+        "--group=1",
+        "--accept-data-loss",
+        "--from-backup=" + backups);
+
+    assertThat(client.execute(Commands.increment(OTHER_GROUP_KEY, 1))).isEqualTo(2);
+    cluster.waitUntilHealthy();
+    Cli.assertSucceeds("verify", configOption);
+  }
+
+  /** The catalog takes several requests, and no {@code FT} command spreads it after the rebuild. */
+  @Test
+  void rebuiltGroupHasTheLatestIndexCatalog() throws Exception {
+    startCluster();
+    Path backups = clusters.createDirectory();
+    client.getIndexes().create(IndexSchema.of("orders", "old:").withTag("state"));
+    Cli.assertSucceeds("backup", "--config", cluster.getConfig().getFile(), "--directory", backups);
+    client.getIndexes().drop("orders");
+    for (int index = 0; index < 8; index++) {
+      IndexSchema schema = IndexSchema.of("orders" + index, "new:");
+      for (int fieldIndex = 0; fieldIndex < 16; fieldIndex++) {
+        schema = schema.withTag("x".repeat(100) + fieldIndex);
+      }
+      client.getIndexes().create(schema);
+    }
+    Command<Reply> readCatalog =
+        Command.read(
+            "RJ.CATALOG".getBytes(UTF_8), LOST_KEY.getBytes(UTF_8), "3300-3300".getBytes(UTF_8));
+    restartOn(createEmptyVolumes());
+
+    forceRecover(0, "--from-backup", backups);
+
+    assertThat(
+            new String(
+                RespEncoder.encodeToBytes(client.execute(readCatalog), RespVersion.RESP2), UTF_8))
+        .contains("orders7")
+        .doesNotContain("old:");
+  }
+
+  private void callCommand(String... words) {
+    client.execute(
+        Command.write(Stream.of(words).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new)));
   }
 
   @Test

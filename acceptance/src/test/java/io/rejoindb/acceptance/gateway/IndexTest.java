@@ -18,6 +18,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.resp.search.IndexField;
@@ -130,6 +131,12 @@ class IndexTest {
       assertThat(sourceClient.getIndexes().create(schema)).isTrue();
     }
     assertThat(sourceClient.getIndexes().drop("dropped")).isTrue();
+    byte[] stagingKey = StagingKeys.createKey(0);
+    sourceClient.execute(
+        Command.write(
+            "HSET".getBytes(UTF_8), stagingKey, "note".getBytes(UTF_8), "staged".getBytes(UTF_8)));
+    assertThat(sourceClient.getIndexes().search(Search.of("notes", "@note:{staged}")).totalCount())
+        .isZero();
     Path export = clusters.createDirectory();
     Cli.assertSucceeds("export", "--config", source.getConfig().getFile(), "--directory", export);
     LocalCluster target = startCluster();

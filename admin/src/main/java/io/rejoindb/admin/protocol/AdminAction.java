@@ -48,6 +48,8 @@ public sealed interface AdminAction {
           Map.entry("update-group", UpdateGroup.class),
           Map.entry("move-slots", MoveSlots.class),
           Map.entry("abort-move", AbortMove.class),
+          Map.entry("read-catalog", ReadCatalog.class),
+          Map.entry("merge-catalog", MergeCatalog.class),
           Map.entry("ballot", BallotStep.class));
 
   /** Runs the action; only the core's thread may call this. */
@@ -224,6 +226,26 @@ public sealed interface AdminAction {
   record AbortMove(UUID moveId) implements SlotAction {
     public AbortMove {
       requireNonNull(moveId, "move_id is missing");
+    }
+  }
+
+  /** Asks for the group's index catalog. The result's detail is a {@link CatalogCopy} in JSON. */
+  record ReadCatalog() implements SlotAction {}
+
+  /**
+   * One part of {@link CatalogCopy#encodedText}, which can exceed the limit of a request. After the
+   * last part, the group takes that catalog unless its own is later.
+   */
+  record MergeCatalog(UUID uploadId, int offset, String text, boolean isLast)
+      implements SlotAction {
+    public MergeCatalog {
+      requireNonNull(uploadId, "upload_id is missing");
+      requireNonNull(text, "text is missing");
+    }
+
+    @Override
+    public String toString() {
+      return "MergeCatalog[%s, offset=%d]".formatted(uploadId, offset);
     }
   }
 

@@ -154,6 +154,7 @@ public final class SlotAssigner {
 
   private BallotCoordinator.Outcome runBallot(BallotGoal goal) {
     BallotCoordinator coordinator = new BallotCoordinator(goal, UUID.randomUUID());
+    boolean hasSyncedCatalogs = false;
     while (true) {
       if (coordinator.getPhase() == BallotCoordinator.Phase.LOCK) {
         // Before the first ballot only gossip names a group that the files lack. Each group now has
@@ -162,6 +163,15 @@ public final class SlotAssigner {
             .checkLayoutIsCurrent(client);
       }
       SortedMap<GroupId, BallotRequest> requests = coordinator.getRequests();
+      // The groups that are locked now confirm their histories before any of them starts to serve.
+      if (!hasSyncedCatalogs && requests.values().stream().anyMatch(SlotAssigner::followsLoss)) {
+        Optional<String> failure = CatalogSync.trySyncGroups(client, requests.keySet());
+        if (failure.isPresent()) {
+          poller.waitFor("every group, to send it the index definitions: " + failure.get());
+          continue;
+        }
+        hasSyncedCatalogs = true;
+      }
       List<Answer> answers =
           Parallel.map(
               List.copyOf(requests.entrySet()),
@@ -181,6 +191,10 @@ public final class SlotAssigner {
                 + StatusText.formatNames(answers.stream().map(Answer::failure).toList()));
       }
     }
+  }
+
+  private static boolean followsLoss(BallotRequest request) {
+    return request instanceof BallotRequest.Lock lock && lock.followsLoss();
   }
 
   private Answer sendRequest(GroupId group, BallotRequest request) {

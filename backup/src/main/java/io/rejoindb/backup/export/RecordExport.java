@@ -15,6 +15,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.platform.disk.PrivateFiles;
+import io.rejoindb.resp.search.IndexCatalog;
 import java.io.BufferedWriter;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,6 +39,7 @@ public record RecordExport(
     Path directory, RecordSelection selection, ClusterBackup.Options options) {
   private static final String SNAPSHOT_DIRECTORY = "snapshot";
   private static final String WORK_DIRECTORY = "work";
+  private static final String CATALOG_SUFFIX = ".catalog";
   private static final Pattern GROUP_FILE_NAME = Pattern.compile("group-[0-9]+\\.jsonl");
 
   /**
@@ -103,13 +107,17 @@ public record RecordExport(
     Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
     Files.createDirectory(directory.resolve(WORK_DIRECTORY));
     Map<String, Long> checksums = new TreeMap<>();
-    Parallel.map(
-            selection.listGroups(point), options.parallelism(), group -> exportGroup(point, group))
+    List<GroupId> groups = selection.listGroups(point);
+    Parallel.map(groups, options.parallelism(), group -> exportGroup(point, group))
         .forEach(checksums::putAll);
+    if (selection.selectsAllRecords()) {
+      ExportedIndexes.ofCatalog(readLatestCatalog(groups)).write(directory);
+    }
     TextFiles.syncDirectory(directory);
     new ExportManifest(ExportManifest.FORMAT, source, selection, checksums).write(directory);
     Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
     Directories.deleteTree(directory.resolve(SNAPSHOT_DIRECTORY));
+    deleteMatches(directory, file -> file.endsWith(CATALOG_SUFFIX));
     return checksums.keySet();
   }
 
@@ -118,7 +126,8 @@ public record RecordExport(
     String name = "group-" + group + ".jsonl";
     Path file = directory.resolve(name);
     try {
-      if (Files.notExists(file)) {
+      if (Files.notExists(file)
+          || (selection.selectsAllRecords() && Files.notExists(getCatalogFile(group)))) {
         Path partialFile = directory.resolve(WORK_DIRECTORY, name);
         writeLines(point, group, partialFile);
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -130,6 +139,19 @@ public record RecordExport(
     }
   }
 
+  /** A forced recovery, or an interrupted change, can leave any group with an earlier catalog. */
+  private IndexCatalog readLatestCatalog(List<GroupId> groups) {
+    return groups.stream()
+        .map(group -> Base64.getDecoder().decode(TextFiles.readText(getCatalogFile(group))))
+        .map(IndexCatalog::decode)
+        .reduce(IndexCatalog.EMPTY, (first, second) -> second.isLaterThan(first) ? second : first);
+  }
+
+  /** It outlasts an interruption, as the group's finished file does. */
+  private Path getCatalogFile(GroupId group) {
+    return directory.resolve("group-" + group + CATALOG_SUFFIX);
+  }
+
   private void writeLines(RestorePoint point, GroupId group, Path file) throws IOException {
     try (RestoredStore store = RestoredStore.open(point, group, directory.resolve(WORK_DIRECTORY));
         FileOutputStream output = new FileOutputStream(file.toFile());
@@ -137,9 +159,11 @@ public record RecordExport(
       RecordPrinter printer = new RecordPrinter(lines);
       store.scanRecords(selection.getSlots(), selection.getPrefixBytes(), printer::addPart);
       printer.writeLastLine();
-      // The owner of slot 0 accepts each change of the catalog before any other group.
-      if (selection.selectsAllRecords() && store.getOwnedSlots().contains(0)) {
-        ExportedIndexes.ofCatalog(store.readIndexCatalog()).write(directory);
+      if (selection.selectsAllRecords()) {
+        TextFiles.replaceFile(
+            getCatalogFile(group),
+            Base64.getEncoder().encodeToString(store.readIndexCatalog().encode()),
+            TextFiles.OWNER_ONLY);
       }
       lines.flush();
       output.getChannel().force(false);

@@ -1,5 +1,6 @@
 package io.rejoindb.backup.export;
 
+import static io.rejoindb.resp.StagingKeys.createCounterKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +11,7 @@ import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.RejoinException;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import java.nio.ByteBuffer;
@@ -21,11 +23,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,7 @@ public final class RecordWriter {
 
   private byte @Nullable [] stagingKey;
 
-  /** The database counts them too, under the key from {@link #createCounterKey}. */
+  /** The database counts them too, under the key from {@link StagingKeys#createCounterKey}. */
   private int stagedBatchCount;
 
   RecordWriter(RejoinClient client, Options options) {
@@ -171,7 +171,9 @@ public final class RecordWriter {
     for (List<HashField> batch : splitFields(part, MAX_STAGED_FIELD_COUNT)) {
       boolean isFirstBatch = stagingKey == null;
       byte[] key =
-          stagingKey == null ? createStagingKey(HashSlots.computeSlot(part.key())) : stagingKey;
+          stagingKey == null
+              ? StagingKeys.createKey(HashSlots.computeSlot(part.key()))
+              : stagingKey;
       stagingKey = key;
       List<Object> words =
           new ArrayList<>(List.of("RJ.TXN", key, "IF", key, isFirstBatch ? "MISSING" : "EXISTS"));
@@ -270,20 +272,6 @@ public final class RecordWriter {
       batchBytes += FIELD_OVERHEAD_BYTES + field.name().length + field.value().length;
     }
     return batches;
-  }
-
-  private static byte[] createStagingKey(int slot) {
-    String tag =
-        IntStream.iterate(0, number -> number + 1)
-            .mapToObj(Integer::toString)
-            .filter(candidate -> HashSlots.computeSlot(candidate.getBytes(UTF_8)) == slot)
-            .findFirst()
-            .orElseThrow();
-    return ("rejoindb-import:" + UUID.randomUUID() + "{" + tag + "}").getBytes(UTF_8);
-  }
-
-  private static byte[] createCounterKey(byte[] stagingKey) {
-    return (new String(stagingKey, UTF_8) + ":count").getBytes(UTF_8);
   }
 
   private static boolean isApplied(Reply transactionReply) {

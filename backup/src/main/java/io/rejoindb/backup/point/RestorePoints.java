@@ -7,6 +7,7 @@ import io.rejoindb.backup.archive.GroupArchive;
 import io.rejoindb.backup.repository.BackupManifest;
 import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +48,20 @@ public record RestorePoints(BackupRepository repository, @Nullable String backup
     return withAddedOwners(backup.withLimit(LatestCut.findCut(extended)));
   }
 
-  /** Selects all that is archived of {@code group}, whatever slots the other groups have then. */
+  /**
+   * Selects all that is archived of {@code group}, whatever slots the other groups have then. A
+   * group that was added after the backup, and has no archive, is empty.
+   */
   public RestorePoint selectGroupEnd(GroupId group) throws IOException {
     RestorePoint backup = selectBackup();
     RestorePoint point = addGroups(backup, listAddedArchives(backup.manifest()));
+    if (group.value() >= point.manifest().layout().getGroupIdLimit()) {
+      HistoryId unknownHistory = new HistoryId(new UUID(0, 0));
+      point =
+          addGroups(
+              point,
+              List.of(new GroupArchive(repository.getDirectory(), group, unknownHistory, 0)));
+    }
     return point.withLimit(new ReplayLimit.Ends(Map.of(group, LatestCut.findEnd(point, group))));
   }
 

@@ -9,20 +9,25 @@ import io.rejoindb.backup.point.RestorePoint;
 import io.rejoindb.backup.repository.BackupManifest;
 import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
 import io.rejoindb.backup.repository.BackupRepository;
+import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.feed.RecordScanner;
 import io.rejoindb.records.keyspace.CatalogRows;
 import io.rejoindb.records.keyspace.VersionEpochs;
+import io.rejoindb.records.moves.OfflineImport;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
+import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.storage.image.ImageSource;
@@ -115,7 +120,7 @@ public final class RestoredStore implements AutoCloseable {
 
   /**
    * Calls {@link RecordScanner} for the owned ones of {@code slots}, and omits the records that had
-   * expired.
+   * expired and the temporary keys of imports.
    */
   public void scanRecords(SlotSet slots, byte[] prefix, Consumer<Change.Write> visitor) {
     checkComplete();
@@ -125,7 +130,7 @@ public final class RestoredStore implements AutoCloseable {
           slots.intersect(ownedSlots),
           prefix,
           write -> {
-            if (!isExpired(write.expiryTime())) {
+            if (!isExpired(write.expiryTime()) && !StagingKeys.isStagingKey(write.key())) {
               visitor.accept(write);
             }
           });
@@ -259,6 +264,41 @@ public final class RestoredStore implements AutoCloseable {
       Files.createLink(target, source);
     } catch (FileSystemException onAnotherFileSystem) {
       Files.copy(source, target);
+    }
+  }
+
+  /**
+   * Adds the rows of {@code slots} from {@code source}, which owns them, in further log entries.
+   *
+   * @param settings those of this group, if it has logged none
+   */
+  public void importSlots(RestoredStore source, SlotSet slots, GroupSettings settings)
+      throws IOException {
+    OfflineImport offlineImport = new OfflineImport(new ImportTarget(), settings);
+    try (RowSnapshot rows = source.openSnapshot()) {
+      if (!offlineImport.canImportFrom(rows)) {
+        throw new AdminException(
+            "slots %s are in another group's copy, and the backup's format is too old to combine the two; rebuild with --empty and run restore-records, or restore the whole cluster"
+                .formatted(slots));
+      }
+      offlineImport.importSlots(rows, slots);
+    }
+    ownedSlots = ownedSlots.union(slots);
+  }
+
+  private final class ImportTarget implements OfflineImport.Target {
+    @Override
+    public RowReader getLatestRows() {
+      return requireNonNull(store).getLatestRows();
+    }
+
+    @Override
+    public void applyEntry(byte[] payload) throws IOException {
+      LogPosition last = getPosition();
+      LogPosition next =
+          new LogPosition(
+              new Term(Math.max(1, last.term().value())), new LogIndex(last.index().value() + 1));
+      requireNonNull(store).apply(List.of(new DataEntry(next, payload)));
     }
   }
 }

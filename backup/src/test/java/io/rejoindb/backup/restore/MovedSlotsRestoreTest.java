@@ -1,5 +1,6 @@
 package io.rejoindb.backup.restore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.rejoindb.backup.ArchivedCluster;
 import io.rejoindb.backup.export.RecordExport;
 import io.rejoindb.backup.export.RecordSelection;
 import io.rejoindb.backup.live.ClusterBackup;
+import io.rejoindb.backup.point.FormerOwners;
 import io.rejoindb.backup.point.RestorePoint;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -19,6 +21,9 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.resp.StagingKeys;
+import io.rejoindb.resp.search.IndexCatalog;
+import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.VolumeInspector;
 import io.rejoindb.storage.VolumeReport;
@@ -31,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +99,53 @@ class MovedSlotsRestoreTest {
     archiveAllGroups(10);
 
     assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("have no single owner");
+  }
+
+  @Test
+  void aRebuildTakesASlotFromTheLastStateOfItsLatestOwner() throws IOException {
+    cluster.getGroup(0).writeKey("{b}archived", 3);
+    moveSlots(5.5);
+    cluster.getGroup(2).writeKey("{b}later", 11).archiveAt(12);
+    ArchivedCluster.Group latestOwner = cluster.getGroup(2);
+    latestOwner.setOwnership(
+        latestOwner.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(2), new GroupId(1)),
+        13);
+    RestorePoint point = cluster.getPoints().selectGroupEnd(new GroupId(1));
+
+    List<String> keys = new ArrayList<>();
+    for (FormerOwners.Copy copy : new FormerOwners(point).findCopies(SlotSet.ofRange(3300, 3300))) {
+      try (RestoredStore source = RestoredStore.open(copy.point(), copy.group(), directory)) {
+        source.scanRecords(
+            copy.slots(), new byte[0], write -> keys.add(new String(write.key(), UTF_8)));
+      }
+    }
+
+    // The fixture's moves copy no rows, so the keys show which group's state was taken.
+    assertThat(keys).containsExactly("{b}later");
+  }
+
+  @Test
+  void anExportHasTheLatestCatalogOfAnyGroupAndNoTemporaryKey() throws IOException {
+    IndexDefinition definition =
+        IndexDefinition.parse(
+            1,
+            Stream.of("orders", "SCHEMA", "state", "TAG")
+                .map(word -> word.getBytes(UTF_8))
+                .toList());
+    cluster.getGroup(1).mergeCatalog(new IndexCatalog(1, 0, List.of(definition)), 3);
+    cluster.getGroup(0).writeKey(new String(StagingKeys.createKey(0), UTF_8), 3);
+    archiveAllGroups(5);
+    Path export = directory.resolve("export");
+
+    var _ =
+        new RecordExport(
+                export,
+                new RecordSelection(List.of(), ""),
+                new ClusterBackup.Options(1, 1, Duration.ZERO, _ -> {}))
+            .exportPoint(cluster.selectTime(4));
+
+    assertThat(export.resolve("indexes.json")).content().contains("orders");
+    assertThat(export.resolve("group-0.jsonl")).content().hasLineCount(1).contains("{b}moved");
   }
 
   @Test

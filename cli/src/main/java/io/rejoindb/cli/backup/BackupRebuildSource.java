@@ -1,15 +1,18 @@
 package io.rejoindb.cli.backup;
 
 import io.netty.channel.Channel;
+import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.operation.RebuildSource;
 import io.rejoindb.backup.live.PeerClient;
 import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.backup.restore.AcquiredSlots;
 import io.rejoindb.backup.restore.BackupEpochs;
 import io.rejoindb.backup.restore.BackupSource;
 import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
@@ -23,6 +26,7 @@ import io.rejoindb.transport.Purpose;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -44,13 +48,24 @@ public final class BackupRebuildSource implements RebuildSource, Closeable {
   private @Nullable CompletableFuture<Channel> connection;
   private volatile @Nullable Supplier<HistoryId> historyId;
 
-  private BackupRebuildSource(ClusterConfig config, RestorePoint point, RestoredStore store)
+  private BackupRebuildSource(
+      ClusterConfig config, RestorePoint point, RestoredStore store, AcquiredSlots acquiredSlots)
       throws IOException {
     store.checkComplete();
     this.store = store;
+    LogIndex archivedIndex = store.getPosition().index();
+    SlotSet addedSlots = acquiredSlots.addSlots(point, store);
     position = store.getPosition();
     highestEpoch = Math.max(BackupEpochs.findHighestEpoch(point), store.readVersionEpoch());
-    description = point.describeState();
+    description =
+        "%s, up to index %s%s"
+            .formatted(
+                point.describeState(),
+                archivedIndex,
+                addedSlots.isEmpty()
+                    ? ""
+                    : ", with the records that slots %s had at their former owners"
+                        .formatted(addedSlots));
     peers = new PeerClient(config);
   }
 
@@ -58,11 +73,17 @@ public final class BackupRebuildSource implements RebuildSource, Closeable {
    * Verifies and replays the backup. Closing the result deletes what this writes in {@code
    * workDirectory}.
    *
-   * @throws ConfigException if the backup is of another cluster or lacks {@code group}
+   * @param rebuiltGroups all that the command rebuilds
+   * @throws ConfigException if the backup is of another cluster
    */
   public static BackupRebuildSource open(
-      ClusterConfig config, GroupId group, Path backupDirectory, Path workDirectory)
+      AdminClient client,
+      GroupId group,
+      List<GroupId> rebuiltGroups,
+      Path backupDirectory,
+      Path workDirectory)
       throws IOException {
+    ClusterConfig config = client.getConfig();
     try (BackupSource backups = BackupSource.open(backupDirectory)) {
       RestorePoint point = backups.getPoints().selectGroupEnd(group);
       if (!point.manifest().clusterId().equals(config.getClusterId())) {
@@ -76,7 +97,8 @@ public final class BackupRebuildSource implements RebuildSource, Closeable {
       }
       RestoredStore store = RestoredStore.open(point, group, workDirectory);
       try {
-        return new BackupRebuildSource(config, point, store);
+        return new BackupRebuildSource(
+            config, point, store, new AcquiredSlots(client, group, rebuiltGroups, workDirectory));
       } catch (IOException | RuntimeException failure) {
         try (store) {
           throw failure;
@@ -97,7 +119,7 @@ public final class BackupRebuildSource implements RebuildSource, Closeable {
 
   @Override
   public String describeResult() {
-    return "from %s, up to index %s. Later writes are lost".formatted(description, getIndex());
+    return "from %s. Later writes are lost".formatted(description);
   }
 
   @Override

@@ -124,7 +124,7 @@ public final class ForceRecoverCommand implements Callable<Integer> {
           backupDirectory == null
               ? null
               : BackupRebuildSource.open(
-                  client.getConfig(), group, backupDirectory, workDirectory.value)) {
+                  client, group, selectedGroups, backupDirectory, workDirectory.value)) {
         outcomes.add(
             recovery.rebuildGroup(
                 group,

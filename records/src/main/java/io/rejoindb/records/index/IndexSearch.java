@@ -10,6 +10,7 @@ import io.rejoindb.records.type.collection.CollectionReader;
 import io.rejoindb.records.type.hash.HashType;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.resp.search.IndexField;
 import io.rejoindb.resp.search.SearchException;
@@ -103,7 +104,7 @@ public final class IndexSearch {
   /** Adds the record of {@code key} if it matches, without the index. Each key is passed once. */
   public void searchKey(byte[] key) {
     StoredRecord record = keyspace.findRecord(key);
-    if (!RecordIndexRows.isIndexed(definition, record)) {
+    if (!RecordIndexRows.isIndexed(definition, record) || StagingKeys.isStagingKey(key)) {
       return;
     }
     CollectionReader hash = HashType.INSTANCE.createReader(keyspace, record);
@@ -172,6 +173,7 @@ public final class IndexSearch {
     byte[] key = rowKey.getSuffix(rowKey.bytes().length - indexed.keyLength());
     return scan.isRepresentative(rowKey, indexed)
             && slots.get(HashSlots.computeSlot(key))
+            && !StagingKeys.isStagingKey(key)
             && !keyspace.isExpired(indexed.expiryTime())
         ? new SearchHit(key, query.findSortValue(indexed.values()), List.of())
         : null;

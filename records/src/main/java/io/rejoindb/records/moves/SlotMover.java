@@ -8,10 +8,12 @@ import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.records.execution.RequestService;
 import io.rejoindb.records.execution.write.WriterHandle;
+import io.rejoindb.resp.search.IndexCatalog;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -76,6 +78,23 @@ public final class SlotMover {
     if (current != null) {
       current.context.writer.execute(() -> current.ballotParticipant.stopIfOutdated(owner));
     }
+  }
+
+  /**
+   * Commits {@code catalog} unless the group has a later one, even while it is unconfirmed. The
+   * result is the group's catalog, or nothing if the leader has changed.
+   */
+  public void mergeCatalog(IndexCatalog catalog, Consumer<Optional<IndexCatalog>> callback) {
+    callSession(
+        (current, reply) ->
+            current.context.commitStep(
+                keyspace -> {
+                  keyspace.mergeIndexCatalog(catalog);
+                  return Optional.of(keyspace.getIndexCatalog());
+                },
+                reply),
+        callback,
+        Optional.empty());
   }
 
   /** Answers the coordinator of a ballot. */

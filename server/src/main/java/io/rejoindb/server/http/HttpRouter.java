@@ -28,6 +28,7 @@ public final class HttpRouter {
   private static final String AUDIT_EVENT_KIND = "ADMINISTRATOR_ACTION";
 
   private final Instant startTime = Instant.now();
+  private final SlotActions slotActions = new SlotActions();
   private final NodeHandle node;
   private final NodeInspector inspector;
   private final Probes probes;
@@ -162,12 +163,15 @@ public final class HttpRouter {
       }
       if (result.accepted() && action instanceof AdminAction.SlotAction slotAction) {
         result =
-            SlotActions.runAction(
+            slotActions.runAction(
                 requireNonNull(requireNonNull(node.findRecordService()).findMover()), slotAction);
       }
-      // A group's report can have a megabyte.
+      // A group's report or catalog can have a megabyte.
       outcome =
-          result.accepted() && action instanceof AdminAction.BallotStep
+          result.accepted()
+                  && (action instanceof AdminAction.BallotStep
+                      || action instanceof AdminAction.ReadCatalog
+                      || action instanceof AdminAction.MergeCatalog)
               ? "accepted"
               : (result.accepted() ? "accepted: " : "rejected: ") + result.detail();
       return HttpResult.ofJson(result);

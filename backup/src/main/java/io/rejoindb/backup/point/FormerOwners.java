@@ -1,0 +1,81 @@
+package io.rejoindb.backup.point;
+
+import io.rejoindb.backup.archive.ArchiveEnd;
+import io.rejoindb.backup.archive.OwnershipEvent;
+import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotMove;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds, for each slot, the last state of any group's backup and archive that owns it. */
+public final class FormerOwners {
+  /** {@code group} has the latest rows of {@code slots} at {@code point}. */
+  public record Copy(GroupId group, RestorePoint point, SlotSet slots) {}
+
+  /** A group has {@code ownership} up to {@code end}. */
+  private record State(GroupId group, ArchiveEnd end, SlotOwnership ownership) {}
+
+  private final RestorePoint backup;
+  private final List<State> states = new ArrayList<>();
+  private final Map<GroupId, SlotOwnership> lastOwnershipByGroup = new HashMap<>();
+
+  /** The limit of {@code backup} is ignored. */
+  public FormerOwners(RestorePoint backup) throws IOException {
+    this.backup = backup;
+    for (GroupId group : backup.manifest().layout().getGroups()) {
+      ArchiveEnd end = LatestCut.findEnd(backup, group);
+      SlotOwnership ownership = backup.manifest().getOwnership(backup.getBackup(group));
+      for (OwnershipEvent event : selectEnd(group, end).readOwnershipEvents(group)) {
+        LogIndex previousIndex = new LogIndex(event.index().value() - 1);
+        states.add(new State(group, new ArchiveEnd(previousIndex, event.timeMillis()), ownership));
+        ownership = event.ownership();
+      }
+      states.add(new State(group, end, ownership));
+      lastOwnershipByGroup.put(group, ownership);
+    }
+  }
+
+  /** Returns the slots of which the end of the archive of {@code group} has all rows. */
+  public SlotSet getLastSlots(GroupId group) {
+    SlotOwnership ownership = lastOwnershipByGroup.get(group);
+    return ownership == null
+        ? SlotSet.EMPTY
+        : ownership.moves().stream()
+            .filter(SlotMove::hasCompleteRows)
+            .map(SlotMove::slots)
+            .reduce(ownership.getOwnedSlots(), SlotSet::union);
+  }
+
+  /** Returns one copy of each of {@code slots} that any state owns. */
+  public List<Copy> findCopies(SlotSet slots) {
+    Map<Integer, SlotEpoch> epochBySlot = new HashMap<>();
+    for (State state : states) {
+      state.ownership.getOwnedSlots().intersect(slots).toBits().stream()
+          .forEach(slot -> epochBySlot.merge(slot, state.ownership.getEpoch(slot), SlotEpoch::max));
+    }
+    List<Copy> copies = new ArrayList<>();
+    for (State state : states.reversed()) {
+      BitSet latestSlots = new BitSet();
+      state.ownership.getOwnedSlots().intersect(slots).toBits().stream()
+          .filter(slot -> epochBySlot.remove(slot, state.ownership.getEpoch(slot)))
+          .forEach(latestSlots::set);
+      if (!latestSlots.isEmpty()) {
+        copies.add(
+            new Copy(state.group, selectEnd(state.group, state.end), SlotSet.ofBits(latestSlots)));
+      }
+    }
+    return copies;
+  }
+
+  private RestorePoint selectEnd(GroupId group, ArchiveEnd end) {
+    return backup.withLimit(new ReplayLimit.Ends(Map.of(group, end)));
+  }
+}

@@ -1,0 +1,80 @@
+package io.rejoindb.backup.restore;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.backup.point.FormerOwners;
+import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The slots that a lost group may have acquired after the end of its archive. Their records are in
+ * the backups of their former owners, and the ballot would otherwise start them empty.
+ *
+ * @param rebuiltGroups all that the command rebuilds from this backup
+ */
+public record AcquiredSlots(
+    AdminClient client, GroupId group, Collection<GroupId> rebuiltGroups, Path workDirectory) {
+  /** Covers an election. The slots of a group without a leader are copied to no purpose. */
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Adds the slots to {@code store}, which has {@code point} of the group, and returns them. */
+  public SlotSet addSlots(RestorePoint point, RestoredStore store) throws IOException {
+    FormerOwners owners = new FormerOwners(point);
+    SlotSet addedSlots = SlotSet.EMPTY;
+    for (FormerOwners.Copy copy : owners.findCopies(findUnclaimedSlots(owners))) {
+      try (RestoredStore source = RestoredStore.open(copy.point(), copy.group(), workDirectory)) {
+        store.importSlots(
+            source, copy.slots(), GroupSettings.fromConfig(client.getConfig(), group));
+      }
+      addedSlots = addedSlots.union(copy.slots());
+    }
+    return addedSlots;
+  }
+
+  private SlotSet findUnclaimedSlots(FormerOwners owners) {
+    long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+    while (true) {
+      List<Optional<SlotSet>> claims =
+          client.observeGroups(client.getConfig().getLayout().getGroups()).stream()
+              .map(view -> findClaimedSlots(view, owners))
+              .toList();
+      SlotSet slots =
+          claims.stream()
+              .flatMap(Optional::stream)
+              .reduce(SlotSet.ALL.subtract(owners.getLastSlots(group)), SlotSet::subtract);
+      if (slots.isEmpty()
+          || claims.stream().allMatch(Optional::isPresent)
+          || System.nanoTime() - deadlineNanos > 0) {
+        return slots;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  /** Returns the slots that a group will report in the ballot, or nothing if they are unknown. */
+  private Optional<SlotSet> findClaimedSlots(GroupView view, FormerOwners owners) {
+    boolean needsRebuild =
+        rebuiltGroups.contains(view.group())
+            || (view.listUnseenMembers().isEmpty()
+                && view.getResponders().stream()
+                    .allMatch(responder ->
+                        responder.core().membership() == null
+                            || responder.report().kind() == MemberKind.WITNESS));
+    return view.findCurrentOwnership()
+        .map(SlotOwnership::getOwnedSlots)
+        .or(() -> needsRebuild ? Optional.of(owners.getLastSlots(view.group())) : Optional.empty());
+  }
+}
