@@ -53,6 +53,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [record-execution](record-execution.md): Command order, row layout, expiry and cursors
 - [record-format](record-format.md): Group format 4
 - [collections](collections.md): Value types, rank trees, list positions, the write hook and group format 6
+- [long-names](long-names.md): Members and field names of up to 8 MiB, and their exact order
 - [rdb-import](rdb-import.md): `DUMP`, `RESTORE` and the import of Valkey's snapshots
 - [scripts](scripts.md): An interpreter of our own, its limits, and the script cache
 - [pubsub](pubsub.md): Messages as annotations of the log, and subscriptions that survive leaders and moves

@@ -231,7 +231,8 @@ class RecordCommandsTest extends ServingFixture {
   void enforcesTheLimitsOfKeysAndValues() {
     assertThat(client.call("SET " + "k".repeat(4096) + " v")).isEqualTo("OK");
     assertThat(client.call("GET " + "k".repeat(4097))).contains("exceeds the limit of 4096");
-    assertThat(client.call("HSET h " + "f".repeat(4097) + " v")).contains("exceeds the limit");
+    assertThat(client.call("HSET h " + "f".repeat((8 << 20) + 1) + " v"))
+        .contains("exceeds the limit");
     assertThat(client.call("SETRANGE {a} 8388607 x")).isEqualTo("8388608");
     assertThat(client.call("APPEND {a} x")).contains("exceeds maximum allowed size");
     assertThat(client.call("RJ.TXN {a} DO 3 COPY {a} {a}1 DO 3 COPY {a} {a}2 DO 3 COPY {a} {a}3"))

@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a stream at line feeds. Unlike {@code BufferedReader}, it bounds a line's memory. */
 final class LineReader implements AutoCloseable {
-  /** Holds the largest value with six characters for each byte, and a page of other fields. */
-  static final int MAX_LINE_BYTES = 64 << 20;
+  /**
+   * Holds the largest name and value with six characters for each byte, and a page of other fields.
+   */
+  static final int MAX_LINE_BYTES = 104 << 20;
 
   private final InputStream input;
   private final byte[] buffer = new byte[64 << 10];

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.HashField;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +62,20 @@ class RecordParserTest {
     assertThatThrownBy(() -> countParts(firstLine)).hasMessageContaining("ends within a hash");
     assertThatThrownBy(() -> countParts(firstLine + text))
         .hasMessageContaining(":2: expected an hpatch");
+  }
+
+  @Test
+  void readsAnExportedMemberOfTheLargestSize() throws IOException {
+    byte[] member = new byte[RecordLimits.MAX_VALUE_BYTES];
+    Arrays.fill(member, (byte) 'm');
+    List<HashField> elements = List.of(new HashField(member, new byte[] {'1'}));
+    StringWriter text = new StringWriter();
+    RecordPrinter printer = new RecordPrinter(text);
+    printer.addPart(
+        new Change.CollectionWrite(new byte[] {'z'}, 1, 0, null, "zset", elements, List.of()));
+    printer.writeLastLine();
+
+    assertThat(countParts(text.toString())).isEqualTo(1);
   }
 
   private int countParts(String text) throws IOException {

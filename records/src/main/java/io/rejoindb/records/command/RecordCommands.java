@@ -150,6 +150,7 @@ final class RecordCommands {
   private static boolean isStreamed(Reply value) {
     return value instanceof Reply.StreamedAggregate
         || (value instanceof Reply.Array(List<Reply> typeAndElements)
+            && !typeAndElements.isEmpty()
             && isStreamed(typeAndElements.getLast()));
   }
 

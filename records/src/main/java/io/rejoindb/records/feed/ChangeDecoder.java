@@ -10,6 +10,7 @@ import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.LoggedState;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.ElementKeys;
+import io.rejoindb.records.row.LongNames;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.ValueType;
@@ -17,6 +18,7 @@ import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.feed.Change;
 import io.rejoindb.resp.feed.CommittedTransaction;
+import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
@@ -149,6 +151,10 @@ public final class ChangeDecoder {
     final Set<Long> createdIds = new HashSet<>();
     final Map<ValueId, byte[]> originalKeys = new HashMap<>();
     final NavigableMap<RowKey, Optional<byte[]>> fieldRows = new TreeMap<>();
+
+    /** The removed {@link LongNames}, by their stored names. */
+    final Map<ByteBuffer, byte[]> removedNames = new HashMap<>();
+
     long remainingRecordCount = 1;
 
     byte @Nullable [] findBaseKey(StoredRecord record) {
@@ -235,6 +241,9 @@ public final class ChangeDecoder {
         case RENAMED ->
             transaction.originalKeys.putIfAbsent(
                 new ValueId(HashSlots.computeSlot(annotation.key()), number), annotation.key());
+        case REMOVED_NAME ->
+            transaction.removedNames.put(
+                ByteBuffer.wrap(LongNames.toStoredName(annotation.key())), annotation.key());
         case MESSAGE -> {}
         default -> recordAnnotation = annotation;
       }
@@ -320,9 +329,20 @@ public final class ChangeDecoder {
       transaction
           .fieldRows
           .subMap(range.start(), range.end())
-          .forEach((key, row) ->
-              visitor.accept(
-                  keys.getName(key), row.isPresent() ? decodeFieldValue(key, row.get()) : null));
+          .forEach((key, row) -> {
+            byte[] storedName = keys.getName(key);
+            if (row.isPresent()) {
+              HashField element =
+                  LongNames.decodeElement(storedName, decodeFieldValue(key, row.get()));
+              visitor.accept(element.name(), element.value());
+            } else if (!LongNames.isLong(storedName)) {
+              visitor.accept(storedName, null);
+            } else {
+              // A deletion without a name is no logical removal, but part of a move.
+              Optional.ofNullable(transaction.removedNames.get(ByteBuffer.wrap(storedName)))
+                  .ifPresent(name -> visitor.accept(name, null));
+            }
+          });
     }
 
     private byte[] decodeFieldValue(RowKey key, byte[] row) {

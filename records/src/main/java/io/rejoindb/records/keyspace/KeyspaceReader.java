@@ -155,6 +155,17 @@ public class KeyspaceReader {
     }
   }
 
+  /** Returns a part of a reply, and counts what {@code builder} has not counted of it. */
+  public final Reply buildReplyPart(Supplier<Reply> builder) {
+    long startReplyBytes = getReplyBytes();
+    Reply part = builder.get();
+    long uncountedBytes = startReplyBytes + ReplySizes.estimateHeapBytes(part) - getReplyBytes();
+    if (uncountedBytes > 0) {
+      countReadBytes(Math.max(0, uncountedBytes - ReplySizes.ELEMENT_OVERHEAD_BYTES));
+    }
+    return part;
+  }
+
   /** Returns the memory that the current request holds, without that of streamed parts. */
   private long getReplyBytes() {
     return resources == null ? 0 : resources.getHeldBytes() - pinnedBytes;

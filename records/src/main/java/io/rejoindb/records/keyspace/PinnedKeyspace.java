@@ -44,7 +44,7 @@ final class PinnedKeyspace extends KeyspaceReader {
 
   @Override
   public boolean canInline(long bytes) {
-    return bytes <= Math.max(sliceRoomBytes, MIN_INLINE_BYTES);
+    return getReadBytes() + bytes <= Math.max(sliceRoomBytes, MIN_INLINE_BYTES);
   }
 
   @Override

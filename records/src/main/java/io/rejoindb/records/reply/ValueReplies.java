@@ -15,7 +15,7 @@ import java.util.List;
 /** Makes replies of stored values: in memory while the reply is small, and otherwise streamed. */
 public final class ValueReplies {
   /** Streaming a shorter value would save little memory, and read its row a second time. */
-  private static final int MAX_UNSTREAMED_BYTES = 2 << 10;
+  public static final int MAX_UNSTREAMED_BYTES = 2 << 10;
 
   private ValueReplies() {}
 

@@ -22,6 +22,11 @@ public record ElementKeys(int slot, long id, Layout layout) {
   private static final int PREFIX_LENGTH = 1 + Short.BYTES + Long.BYTES;
 
   public RowKey forElement(byte[] name) {
+    return forStoredName(LongNames.toStoredName(name));
+  }
+
+  /** {@code name} is the result of {@link LongNames#toStoredName}. */
+  public RowKey forStoredName(byte[] name) {
     ByteBuffer key = allocateKey(RowFamily.FIELD, getNameOffset() - PREFIX_LENGTH + name.length);
     return RowKey.of((isHashed() ? key.putInt(RowKey.computeHash(name)) : key).put(name));
   }
@@ -55,6 +60,12 @@ public record ElementKeys(int slot, long id, Layout layout) {
         : getName(elementKey);
   }
 
+  /** Returns whether the element at {@code elementKey} has one of the {@link LongNames}. */
+  public boolean hasLongName(RowKey elementKey) {
+    return elementKey.bytes().length - getNameOffset() > LongNames.PREFIX_BYTES;
+  }
+
+  /** Returns the stored name, which is the name itself unless {@link #hasLongName}. */
   public byte[] getName(RowKey elementKey) {
     return elementKey.getSuffix(getNameOffset());
   }

@@ -5,10 +5,10 @@ import io.rejoindb.commands.syntax.CommandException;
 
 /** The size limits of records and requests. */
 public final class RecordLimits {
-  /** The maximum length of a key, and of the name of a hash field. */
+  /** The maximum length of a key, and before group format 7 of the name of a hash field. */
   public static final int MAX_KEY_BYTES = Arguments.MAX_KEY_BYTES;
 
-  /** The maximum length of a string, and of the value of a hash field. */
+  /** The maximum length of a string, a member, and the name or value of a hash field. */
   public static final int MAX_VALUE_BYTES = 8 << 20;
 
   /** The maximum size of the effects of one request. */

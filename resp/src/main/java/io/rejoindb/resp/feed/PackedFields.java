@@ -40,6 +40,17 @@ public final class PackedFields extends AbstractList<HashField> {
     return offsets.length / 2;
   }
 
+  /** Returns the index of the field with {@code name}, or -1. */
+  public int findName(byte[] name) {
+    for (int index = 0; index < offsets.length; index += 2) {
+      if (Arrays.equals(
+          source, offsets[index] + Short.BYTES, offsets[index + 1], name, 0, name.length)) {
+        return index / 2;
+      }
+    }
+    return -1;
+  }
+
   /** Returns the heap of the arrays that this list retains. */
   public long getRetainedBytes() {
     return source.length + (long) Character.BYTES * offsets.length;

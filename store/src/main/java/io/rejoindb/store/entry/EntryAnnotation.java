@@ -29,7 +29,11 @@ public record EntryAnnotation(Kind kind, long number, byte[] key) {
     /** The next record enters or leaves the group with its slot, which is no logical change. */
     TRANSFERRED,
     /** A published message, from format 6 on. Messages precede all other content of an entry. */
-    MESSAGE;
+    MESSAGE,
+    /**
+     * The transaction removes an element whose row lacks its name {@code key}; from format 7 on.
+     */
+    REMOVED_NAME;
 
     @SuppressWarnings("EnumOrdinal")
     byte getCode() {

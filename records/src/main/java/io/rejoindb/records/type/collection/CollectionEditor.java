@@ -6,11 +6,13 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.CollectionHeader;
 import io.rejoindb.records.row.ElementKeys;
+import io.rejoindb.records.row.LongNames;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowKey;
+import io.rejoindb.store.entry.EntryAnnotation;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -47,7 +49,7 @@ public final class CollectionEditor extends CollectionReader {
 
   CollectionEditor(
       CollectionType type, KeyspaceWriter writer, RowKey rowKey, @Nullable StoredRecord record) {
-    super(type, writer, record);
+    super(type, writer, record, /* isEditor= */ true);
     this.writer = writer;
     this.rowKey = rowKey;
     rankOrder = type.getRankOrder();
@@ -63,7 +65,7 @@ public final class CollectionEditor extends CollectionReader {
     type.checkElement(writer, name);
     RecordLimits.checkValueLength(value.length);
     isModified = true;
-    if (keys == null && ChunkedValue.isLarge(value.length)) {
+    if (keys == null && (ChunkedValue.isLarge(value.length) || LongNames.isLong(name))) {
       unpackElements();
     }
     byte[] oldRow = keys == null ? putPackedElement(name, value) : putElementRow(keys, name, value);
@@ -76,20 +78,30 @@ public final class CollectionEditor extends CollectionReader {
 
   /** Removes an element, and returns whether it existed. */
   public boolean removeElement(byte[] name) {
-    byte[] oldRow = findRow(name);
-    if (oldRow == null) {
-      return false;
-    }
+    byte[] oldValue;
     if (keys == null) {
-      packedBytes -= PackedElements.getEncodedSize(packedElements.remove(findPackedElement(name)));
+      int index = findPackedElement(name);
+      if (index < 0) {
+        return false;
+      }
+      oldValue = packedElements.get(index).value();
+      packedBytes -= PackedElements.getEncodedSize(packedElements.remove(index));
     } else {
-      RowKey elementKey = keys.forElement(name);
-      deleteChunks(elementKey, name, oldRow);
+      RowKey elementKey = createElementKey(name);
+      byte[] oldRow = writer.getRows().getValue(elementKey);
+      if (oldRow == null) {
+        return false;
+      }
+      oldValue = getRowValue(elementKey, oldRow);
+      if (LongNames.isLong(name)) {
+        writer.addAnnotation(new EntryAnnotation(EntryAnnotation.Kind.REMOVED_NAME, 0, name));
+      }
+      deleteChunks(elementKey, oldRow);
       writer.deleteRow(elementKey);
       elementRowCount--;
       removedCount++;
     }
-    updateRank(name, oldRow, null);
+    updateRank(name, oldValue, null);
     isModified = true;
     return true;
   }
@@ -169,28 +181,32 @@ public final class CollectionEditor extends CollectionReader {
     return replaced.value();
   }
 
-  /** Returns the previous row, or null. */
+  /** Returns the previous result of {@link #findRow}. */
   private byte @Nullable [] putElementRow(ElementKeys elementKeys, byte[] name, byte[] value) {
-    RowKey elementKey = elementKeys.forElement(name);
+    RowKey elementKey = createElementKey(name);
     byte[] oldRow =
         (createdKeys != null && createdKeys.add(elementKey)) || isKnownAbsent(name)
             ? null
             : writer.getRows().getValue(elementKey);
+    byte[] oldValue = oldRow == null ? null : getRowValue(elementKey, oldRow);
     if (oldRow == null) {
       elementRowCount++;
     } else {
-      deleteChunks(elementKey, name, oldRow);
+      deleteChunks(elementKey, oldRow);
     }
-    if (ChunkedValue.isLarge(value.length)
-        && chunkCount + ChunkedValue.countChunks(value.length) <= MAX_CHUNK_COUNT) {
-      ChunkedValue chunked = writer.getChunks().writeValue(elementKeys.slot(), value);
+    byte[] storedValue = LongNames.toStoredValue(name, value);
+    if (ChunkedValue.isLarge(storedValue.length)
+        && chunkCount + ChunkedValue.countChunks(storedValue.length) <= MAX_CHUNK_COUNT) {
+      ChunkedValue chunked = writer.getChunks().writeValue(elementKeys.slot(), storedValue);
       chunkCount += chunked.getChunkCount();
       writer.putRow(ElementKeys.forChunkReference(elementKey), chunked.encode());
       writer.putRow(elementKey, NO_VALUE);
     } else {
-      writer.putRow(elementKey, value);
+      // A long name and its value together must not make a row much larger than any other.
+      RecordLimits.checkValueLength(Math.max(0, storedValue.length - ChunkedValue.CHUNK_BYTES));
+      writer.putRow(elementKey, storedValue);
     }
-    return oldRow;
+    return oldValue;
   }
 
   /** The rank tree is usually cached, whereas the lookup of a missing row goes to the disk. */
@@ -201,8 +217,8 @@ public final class CollectionEditor extends CollectionReader {
         && !ranks.containsKey(rankOrder.createRankKey(name, NO_VALUE));
   }
 
-  private void deleteChunks(RowKey elementKey, byte[] name, byte[] row) {
-    ChunkedValue chunked = findChunkedValue(name, row);
+  private void deleteChunks(RowKey elementKey, byte[] row) {
+    ChunkedValue chunked = findChunkedValue(elementKey, row);
     if (chunked != null) {
       writer.getChunks().deleteValue(chunked);
       writer.deleteRow(ElementKeys.forChunkReference(elementKey));
@@ -214,8 +230,8 @@ public final class CollectionEditor extends CollectionReader {
     if (ranks == null || rankOrder == null) {
       return;
     }
-    byte[] oldKey = oldValue == null ? null : rankOrder.createRankKey(name, oldValue);
-    byte[] newKey = newValue == null ? null : rankOrder.createRankKey(name, newValue);
+    byte[] oldKey = oldValue == null ? null : rankOrder.findRankKey(this, name, oldValue);
+    byte[] newKey = newValue == null ? null : rankOrder.findRankKey(this, name, newValue);
     if (Arrays.equals(oldKey, newKey)) {
       return;
     }

@@ -7,10 +7,13 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.CollectionHeader;
 import io.rejoindb.records.row.ElementKeys;
+import io.rejoindb.records.row.LongNames;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.rank.RankTree;
 import io.rejoindb.resp.feed.HashField;
+import io.rejoindb.resp.feed.PackedFields;
 import io.rejoindb.store.RowCursor;
+import io.rejoindb.store.RowKey;
 import io.rejoindb.store.ScanOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,7 +33,7 @@ public class CollectionReader {
   final KeyspaceReader keyspace;
   final @Nullable StoredRecord record;
 
-  /** Empty unless the collection is packed. */
+  /** Empty unless the collection is packed. Outside an editor it is a view of the record. */
   final List<HashField> packedElements;
 
   /** Null if the collection is packed. */
@@ -47,12 +50,19 @@ public class CollectionReader {
   /** Some elements, and the position that follows them, which is null at the end. */
   public record Page(List<HashField> elements, byte @Nullable [] nextPosition) {}
 
-  CollectionReader(CollectionType type, KeyspaceReader keyspace, @Nullable StoredRecord record) {
+  CollectionReader(
+      CollectionType type,
+      KeyspaceReader keyspace,
+      @Nullable StoredRecord record,
+      boolean isEditor) {
     this.type = type;
     this.keyspace = keyspace;
     this.record = record;
     if (record != null && record.isPacked()) {
-      packedElements = PackedElements.decodeElements(record.wrapBody());
+      packedElements =
+          isEditor
+              ? PackedElements.decodeElements(record.wrapBody())
+              : new PackedFields(record.row(), StoredRecord.HEADER_SIZE);
       return;
     }
     packedElements = new ArrayList<>();
@@ -66,6 +76,10 @@ public class CollectionReader {
               ? RankTree.open(keyspace.getRows(), keys, header.nodeIdLimit())
               : null;
     }
+  }
+
+  public final KeyspaceReader getKeyspace() {
+    return keyspace;
   }
 
   public final long getElementCount() {
@@ -84,51 +98,67 @@ public class CollectionReader {
   public final boolean hasElement(byte[] name) {
     // A packed collection has no row whose lookup would count as work.
     keyspace.countWork(packedElements.size());
-    return findRow(name) != null;
+    return keys == null
+        ? findPackedElement(name) >= 0
+        : keyspace.getRows().getValue(createElementKey(name)) != null;
   }
 
   /** Returns the value of the element {@code name}, or null if there is none. */
   public final byte @Nullable [] getValue(byte[] name) {
-    byte[] row = findRow(name);
-    return row == null || keys == null ? row : loadValue(findChunkedValue(name, row), row);
+    StoredElement element = findStoredElement(name);
+    return element == null ? findPackedValue(name) : loadValue(element);
   }
 
   /** Like {@link #getValue}, for a caller that does not keep the value. */
   public final byte @Nullable [] readTemporaryValue(byte[] name) {
-    byte[] row = findRow(name);
-    ChunkedValue chunked = row == null ? null : findChunkedValue(name, row);
-    if (chunked == null) {
-      return row;
+    StoredElement element = findStoredElement(name);
+    if (element == null) {
+      return findPackedValue(name);
     }
-    keyspace.reserveMemory(chunked.length());
-    return chunked.readRange(keyspace.getRows(), 0, chunked.length());
+    if (ChunkedValue.isLarge(element.getValueLength())) {
+      keyspace.reserveMemory(element.getValueLength());
+    }
+    return element.readValue(keyspace);
   }
 
-  /**
-   * Like {@link #getValue}, for a type without chunks and a caller that does not keep the value.
-   */
+  /** Like {@link #readTemporaryValue}, but a value in chunks may be returned as an empty one. */
   public final byte @Nullable [] findRow(byte[] name) {
-    if (keys != null) {
-      return keyspace.getRows().getValue(keys.forElement(name));
+    if (keys == null) {
+      return findPackedValue(name);
     }
-    int index = findPackedElement(name);
-    return index < 0 ? null : packedElements.get(index).value();
+    RowKey key = createElementKey(name);
+    byte[] row = keyspace.getRows().getValue(key);
+    return row == null ? null : getRowValue(key, row);
   }
 
   /** Returns the length of the value of the element {@code name}, or -1 if there is none. */
   public final int getValueLength(byte[] name) {
-    byte[] row = findRow(name);
-    return row == null ? -1 : getValueLength(name, row);
+    StoredElement element = findStoredElement(name);
+    if (element != null) {
+      return element.getValueLength();
+    }
+    byte[] value = findPackedValue(name);
+    return value == null ? -1 : value.length;
   }
 
   /** Returns whether the element {@code name} exists and has the value {@code expected}. */
   public final boolean hasValue(byte[] name, byte[] expected) {
-    byte[] row = findRow(name);
-    ChunkedValue chunked = row == null ? null : findChunkedValue(name, row);
-    return chunked == null
-        ? Arrays.equals(row, expected)
-        : chunked.length() == expected.length
-            && Arrays.equals(chunked.readRange(keyspace.getRows(), 0, expected.length), expected);
+    StoredElement element = findStoredElement(name);
+    return element == null
+        ? Arrays.equals(findPackedValue(name), expected)
+        : element.getValueLength() == expected.length
+            && Arrays.equals(element.readValue(keyspace), expected);
+  }
+
+  /** Returns the element {@code name}, or null if it is missing or the collection is packed. */
+  public final @Nullable StoredElement findStoredElement(byte[] name) {
+    return keys == null ? null : findElementAt(createElementKey(name));
+  }
+
+  /** Returns the value of the element {@code name}, or null unless it is packed. */
+  public final byte @Nullable [] findPackedValue(byte[] name) {
+    int index = findPackedElement(name);
+    return index < 0 ? null : packedElements.get(index).value();
   }
 
   /** Returns the tree of a type with a {@link RankOrder}. Only an editor may change it. */
@@ -145,7 +175,28 @@ public class CollectionReader {
 
   /** Returns the name of the element with {@code rank}, which must exist. */
   public final byte[] getNameAt(long rank) {
+    return resolveName(getStoredNameAt(rank));
+  }
+
+  final byte[] getStoredNameAt(long rank) {
     return requireNonNull(type.getRankOrder()).extractName(getRanks().getKey(rank));
+  }
+
+  /**
+   * Returns the name of the element with {@code storedName}. The caller must count it to keep it.
+   */
+  final byte[] resolveName(byte[] storedName) {
+    if (!LongNames.isLong(storedName)) {
+      return storedName;
+    }
+    StoredElement element = getStoredElement(storedName);
+    keyspace.reserveMemory(element.getNameLength());
+    return element.readName(keyspace);
+  }
+
+  /** Returns the element with {@code storedName}, which must have a row. */
+  final StoredElement getStoredElement(byte[] storedName) {
+    return requireNonNull(findElementAt(requireNonNull(keys).forStoredName(storedName)));
   }
 
   /** Returns {@code count} elements from {@code startRank} on, with rank 0 after the last. */
@@ -178,7 +229,10 @@ public class CollectionReader {
     }
     try (RowCursor rows = openCursor(START)) {
       while (rows.advance()
-          && visitor.test(new HashField(keys.getName(rows.getKey()), rows.getValue()))) {}
+          && visitor.test(
+              new HashField(
+                  resolveName(keys.getName(rows.getKey())),
+                  getRowValue(rows.getKey(), rows.getValue())))) {}
     }
   }
 
@@ -190,7 +244,7 @@ public class CollectionReader {
     return readPage(position, maxCount, maxBytes, true);
   }
 
-  /** Like {@link #readPage}, but values in rows are not loaded, and are empty. */
+  /** Like {@link #readPage}, but elements in rows have only their stored names. */
   final List<HashField> readNames(byte[] position, long maxCount) {
     return readPage(position, maxCount, Long.MAX_VALUE, false).elements();
   }
@@ -200,28 +254,50 @@ public class CollectionReader {
     long replyBytes = 0;
     try (RowCursor rows = openCursor(START)) {
       while (replyBytes < maxBytes && rows.advance()) {
-        byte[] name = requireNonNull(keys).getName(rows.getKey());
         int length = rows.getValueLength();
+        ChunkedValue chunked = length == 0 ? findChunkedValue(rows.getKey(), NO_VALUE) : null;
         replyBytes +=
             2L * ReplySizes.ELEMENT_OVERHEAD_BYTES
-                + name.length
-                + (length == 0 ? getValueLength(name, NO_VALUE) : length);
+                + requireNonNull(keys).getName(rows.getKey()).length
+                + (chunked == null ? length : chunked.length());
       }
     }
     return replyBytes;
   }
 
   /** The {@code row} of an element in chunks is empty, and another row holds the reference. */
-  final @Nullable ChunkedValue findChunkedValue(byte[] name, byte[] row) {
+  final @Nullable ChunkedValue findChunkedValue(RowKey key, byte[] row) {
     if (row.length > 0 || chunkCount == 0 || keys == null) {
       return null;
     }
-    byte[] reference =
-        keyspace.getRows().getValue(ElementKeys.forChunkReference(keys.forElement(name)));
+    byte[] reference = keyspace.getRows().getValue(ElementKeys.forChunkReference(key));
     return reference == null ? null : ChunkedValue.decode(keys.slot(), ByteBuffer.wrap(reference));
   }
 
+  final RowKey createElementKey(byte[] name) {
+    if (LongNames.isLong(name)) {
+      keyspace.countWork(name.length);
+    }
+    return requireNonNull(keys).forElement(name);
+  }
+
+  final StoredElement openElement(RowKey key, byte[] row) {
+    return new StoredElement(keyspace, requireNonNull(keys), key, row, findChunkedValue(key, row));
+  }
+
+  /** Returns the result of {@link #findRow} for the element {@code row} at {@code key}. */
+  final byte[] getRowValue(RowKey key, byte[] row) {
+    if (!requireNonNull(keys).hasLongName(key)) {
+      return row;
+    }
+    StoredElement element = openElement(key, row);
+    return ChunkedValue.isLarge(element.getValueLength()) ? NO_VALUE : element.readValue(keyspace);
+  }
+
   final int findPackedElement(byte[] name) {
+    if (packedElements instanceof PackedFields view) {
+      return view.findName(name);
+    }
     for (int index = 0; index < packedElements.size(); index++) {
       if (Arrays.equals(packedElements.get(index).name(), name)) {
         return index;
@@ -248,11 +324,15 @@ public class CollectionReader {
           return new Page(elements, rowPosition);
         }
         lastPosition = rowPosition;
-        byte[] name = keys.getName(rows.getKey());
-        byte[] row = hasValues ? rows.getValue() : NO_VALUE;
-        elements.add(
-            new HashField(name, hasValues ? loadValue(findChunkedValue(name, row), row) : row));
-        keyspace.countReadBytes(name.length);
+        if (hasValues) {
+          StoredElement element = openElement(rows.getKey(), rows.getValue());
+          keyspace.countReadBytes(element.getNameLength());
+          elements.add(new HashField(element.readName(keyspace), loadValue(element)));
+        } else {
+          byte[] storedName = keys.getName(rows.getKey());
+          keyspace.countReadBytes(storedName.length);
+          elements.add(new HashField(storedName, NO_VALUE));
+        }
       }
     }
     return new Page(elements, null);
@@ -264,13 +344,13 @@ public class CollectionReader {
         .openCursor(requireNonNull(keys).getElementsFrom(position), ScanOrder.ASCENDING);
   }
 
-  private int getValueLength(byte[] name, byte[] row) {
-    ChunkedValue chunked = findChunkedValue(name, row);
-    return chunked == null ? row.length : chunked.length();
+  private @Nullable StoredElement findElementAt(RowKey key) {
+    byte[] row = keyspace.getRows().getValue(key);
+    return row == null ? null : openElement(key, row);
   }
 
-  private byte[] loadValue(@Nullable ChunkedValue chunked, byte[] row) {
-    keyspace.countReadBytes(chunked == null ? row.length : chunked.length());
-    return chunked == null ? row : chunked.readRange(keyspace.getRows(), 0, chunked.length());
+  private byte[] loadValue(StoredElement element) {
+    keyspace.countReadBytes(element.getValueLength());
+    return element.readValue(keyspace);
   }
 }

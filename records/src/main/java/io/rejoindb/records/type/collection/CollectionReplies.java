@@ -6,15 +6,14 @@ import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.reply.ElementReader;
 import io.rejoindb.records.reply.RowScanReader;
 import io.rejoindb.records.reply.ValueReplies;
-import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.ElementKeys;
+import io.rejoindb.records.row.LongNames;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.Reply.AggregateKind;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
-import io.rejoindb.store.RowKey;
 import io.rejoindb.store.RowRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,15 +91,22 @@ public final class CollectionReplies {
           ? ValueReplies.readNull(collection.keyspace)
           : holdBytes(collection, value);
     }
-    RowKey key = collection.keys.forElement(name);
-    byte[] row = collection.keyspace.getRows().getValue(key);
-    return row == null
+    StoredElement element = collection.findStoredElement(name);
+    return element == null
         ? ValueReplies.readNull(collection.keyspace)
-        : readRow(collection, key, name, row);
+        : readValue(collection.keyspace, element);
+  }
+
+  /** Returns the name of the element with {@code rank}, which must exist. */
+  public static Reply readNameAt(CollectionReader collection, long rank) {
+    byte[] storedName = collection.getStoredNameAt(rank);
+    return LongNames.isLong(storedName)
+        ? collection.getStoredElement(storedName).createLongNameReply(collection.keyspace)
+        : holdBytes(collection, storedName);
   }
 
   /** Returns {@code bytes}, which are short or already in memory, as a bulk string. */
-  public static Reply holdBytes(CollectionReader collection, byte[] bytes) {
+  private static Reply holdBytes(CollectionReader collection, byte[] bytes) {
     return ValueReplies.holdBytes(collection.keyspace, bytes);
   }
 
@@ -110,11 +116,8 @@ public final class CollectionReplies {
     return number;
   }
 
-  private static Reply readRow(CollectionReader collection, RowKey key, byte[] name, byte[] row) {
-    ChunkedValue chunked = collection.findChunkedValue(name, row);
-    return chunked == null
-        ? ValueReplies.readRow(collection.keyspace, key, row, 0, row.length)
-        : ValueReplies.readChunks(collection.keyspace, chunked, 0, chunked.length());
+  private static Reply readValue(KeyspaceReader keyspace, StoredElement element) {
+    return element.createValueReply(keyspace, 0, element.getValueLength());
   }
 
   private static List<RowRange> listAllRanges(CollectionReader collection) {
@@ -202,10 +205,12 @@ public final class CollectionReplies {
       if (!isNameRead) {
         consumeRow();
       }
-      byte[] name = keys.getName(getRowKey());
-      return isName
-          ? ValueReplies.holdBytes(keyspace, name)
-          : readRow(type.createReader(keyspace, record), getRowKey(), name, row.getValue());
+      if (isName && !keys.hasLongName(getRowKey())) {
+        return ValueReplies.holdBytes(keyspace, keys.getName(getRowKey()));
+      }
+      StoredElement element =
+          type.createReader(keyspace, record).openElement(getRowKey(), row.getValue());
+      return isName ? element.createLongNameReply(keyspace) : readValue(keyspace, element);
     }
 
     @Override

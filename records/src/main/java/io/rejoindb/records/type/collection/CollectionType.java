@@ -9,6 +9,8 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.Encoding;
 import io.rejoindb.records.row.Layout;
+import io.rejoindb.records.row.LongNames;
+import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.ValueType;
@@ -30,8 +32,8 @@ public abstract class CollectionType implements ValueType {
   private static final int SAMPLED_ELEMENT_COUNT = 16;
   private static final int MAX_SAMPLED_BYTES = 1 << 20;
 
-  /** That of every type but the hash. Applications keep whole jobs as members. */
-  private static final int MAX_NAME_BYTES = 16 << 10;
+  /** Roughly the heap of a {@link CollectionReader}, without its record's key and row. */
+  private static final int READER_BYTES = 256;
 
   final Layout rowLayout;
   final byte packedEncoding;
@@ -61,14 +63,15 @@ public abstract class CollectionType implements ValueType {
   /** Returns the collection at {@code key}, empty if there is none. Throws for another type. */
   public final CollectionReader openReader(KeyspaceReader keyspace, byte[] key) {
     StoredRecord record = findRecord(keyspace, key);
-    keyspace.countReadBytes(record == null ? 0 : record.row().length);
+    keyspace.countReadBytes(
+        READER_BYTES + (record == null ? 0L : key.length + record.row().length));
     return createReader(keyspace, record);
   }
 
   /** Returns the elements of {@code record}, which has this type or is null. */
   public final CollectionReader createReader(
       KeyspaceReader keyspace, @Nullable StoredRecord record) {
-    return new CollectionReader(this, keyspace, record);
+    return new CollectionReader(this, keyspace, record, /* isEditor= */ false);
   }
 
   /** Opens the collection at {@code key}, empty if there is none. Throws for another type. */
@@ -200,8 +203,10 @@ public abstract class CollectionType implements ValueType {
   }
 
   /** Returns the maximum length of the name of an element. */
-  public int getMaxNameBytes() {
-    return MAX_NAME_BYTES;
+  public final int getMaxNameBytes() {
+    return rowLayout == Layout.HASHED_ELEMENTS
+        ? RecordLimits.MAX_VALUE_BYTES
+        : LongNames.PREFIX_BYTES;
   }
 
   /**
@@ -214,12 +219,25 @@ public abstract class CollectionType implements ValueType {
               .formatted(name, GroupFormat.V6.number()));
     }
     if (elementName.length > getMaxNameBytes()) {
-      throw CommandException.ofRequestLimit(
-          "ERR %s of %d bytes exceeds the limit of %d bytes"
-              .formatted(
-                  id == Encoding.HASH_TYPE_ID ? "field name" : "member",
-                  elementName.length,
-                  getMaxNameBytes()));
+      throw createNameLimitError(elementName, getMaxNameBytes(), "");
     }
+    int formatLimit =
+        id == Encoding.HASH_TYPE_ID ? RecordLimits.MAX_KEY_BYTES : LongNames.PREFIX_BYTES;
+    if (elementName.length > formatLimit && !keyspace.getFormat().isAtLeast(GroupFormat.V7)) {
+      throw createNameLimitError(
+          elementName,
+          formatLimit,
+          " before group format 7; run 'rejoindb finalize-upgrade' once all replicas are upgraded");
+    }
+  }
+
+  private CommandException createNameLimitError(byte[] elementName, int maxBytes, String suffix) {
+    return CommandException.ofRequestLimit(
+        "ERR %s of %d bytes exceeds the limit of %d bytes%s"
+            .formatted(
+                id == Encoding.HASH_TYPE_ID ? "field name" : "member",
+                elementName.length,
+                maxBytes,
+                suffix));
   }
 }

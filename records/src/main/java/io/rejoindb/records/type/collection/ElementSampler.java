@@ -6,6 +6,7 @@ import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.row.LongNames;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
 import java.util.AbstractList;
@@ -72,7 +73,16 @@ public final class ElementSampler {
   public List<byte[]> pickNames(long count) {
     List<HashField> sample = readSample(Math.max(count, SAMPLE_SIZE));
     Collections.shuffle(sample, random);
-    return sample.stream().limit(count).map(HashField::name).toList();
+    return sample.stream().limit(count).map(element -> loadName(element.name())).toList();
+  }
+
+  /** The sample has counted {@code storedName}. */
+  private byte[] loadName(byte[] storedName) {
+    byte[] name = collection.resolveName(storedName);
+    if (LongNames.isLong(name)) {
+      collection.countHeldBytes(name.length);
+    }
+    return name;
   }
 
   /** Picks {@code count} distinct elements, or minus {@code count} elements with repetition. */
@@ -133,7 +143,7 @@ public final class ElementSampler {
     };
   }
 
-  /** Returns at least {@code size} names, or all. */
+  /** Returns at least {@code size} stored names, or all. */
   private List<HashField> readSample(long size) {
     if (collection.getElementCount() <= 2 * Math.min(size, Integer.MAX_VALUE)) {
       return new ArrayList<>(collection.readNames(CollectionReader.START, Long.MAX_VALUE));

@@ -4,7 +4,6 @@ import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.row.Encoding;
 import io.rejoindb.records.row.Layout;
-import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.collection.CollectionReader;
 import io.rejoindb.records.type.collection.CollectionReplies;
@@ -62,10 +61,5 @@ public final class HashType extends CollectionType {
         baseKey,
         elements,
         removedNames);
-  }
-
-  @Override
-  public int getMaxNameBytes() {
-    return RecordLimits.MAX_KEY_BYTES;
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * hexadecimal digits of its two's complement: ... {@code Yef Z0} ... {@code Zf a0} ... {@code af
  * b10} ...
  */
-final class ListPosition {
+public final class ListPosition {
   /** Takes over 1,000 insertions, each between the previous two. */
   static final int MAX_BYTES = 512;
 
@@ -43,7 +43,7 @@ final class ListPosition {
    * Returns a position between two, each of which is null at an end of the list. The result is null
    * if it would be too long, and the list must be renumbered.
    */
-  static byte @Nullable [] findBetween(byte @Nullable [] previous, byte @Nullable [] next) {
+  public static byte @Nullable [] findBetween(byte @Nullable [] previous, byte @Nullable [] next) {
     if (previous == null || next == null) {
       long outermost =
           previous != null

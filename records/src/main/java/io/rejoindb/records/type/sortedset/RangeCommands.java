@@ -58,7 +58,7 @@ final class RangeCommands {
   }
 
   static Reply readMember(CollectionReader sortedSet, long rank) {
-    return CollectionReplies.holdBytes(sortedSet, sortedSet.getNameAt(rank));
+    return CollectionReplies.readNameAt(sortedSet, rank);
   }
 
   static Reply readScore(CollectionReader sortedSet, long rank) {
@@ -78,8 +78,7 @@ final class RangeCommands {
   private static Command.Handler<KeyspaceReader> createCountHandler(RangeKind kind) {
     return (keyspace, arguments) -> {
       RangeKind.Range range = kind.parseRange(arguments, 2, false);
-      return Reply.integer(
-          range.findRanks(TYPE.openReader(keyspace, arguments.getKey()).getRanks()).count());
+      return Reply.integer(range.findRanks(TYPE.openReader(keyspace, arguments.getKey())).count());
     };
   }
 
@@ -87,7 +86,7 @@ final class RangeCommands {
     return (keyspace, arguments) -> {
       RangeKind.Range range = kind.parseRange(arguments, 2, false);
       CollectionEditor sortedSet = TYPE.openEditor(keyspace, arguments.getKey());
-      RankRange ranks = range.findRanks(sortedSet.getRanks());
+      RankRange ranks = range.findRanks(sortedSet);
       sortedSet.removeRanks(ranks.start(), ranks.count());
       sortedSet.save();
       return Reply.integer(ranks.count());

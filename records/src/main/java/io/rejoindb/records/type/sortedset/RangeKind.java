@@ -2,6 +2,7 @@ package io.rejoindb.records.type.sortedset;
 
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.records.type.collection.CollectionReader;
 import io.rejoindb.records.type.collection.RankRange;
 import io.rejoindb.records.type.rank.RankTree;
 import java.util.Arrays;
@@ -15,12 +16,12 @@ enum RangeKind {
 
   /** A parsed range, which finds its ranks in a sorted set. */
   interface Range {
-    RankRange findRanks(RankTree ranks);
+    RankRange findRanks(CollectionReader sortedSet);
   }
 
   /** Finds the rank at which a range starts, or before which it ends. */
   private interface Bound {
-    long findRank(RankTree ranks);
+    long findRank(CollectionReader sortedSet);
   }
 
   /** Parses the bounds at {@code index}, which are in the order in which the range is listed. */
@@ -28,16 +29,16 @@ enum RangeKind {
     if (this == RANK) {
       long first = arguments.getLong(index);
       long last = arguments.getLong(index + 1);
-      return ranks -> {
-        RankRange indexes = RankRange.ofIndexes(first, last, ranks.getKeyCount());
-        return new RankRange(0, ranks.getKeyCount(), isDescending)
+      return sortedSet -> {
+        RankRange indexes = RankRange.ofIndexes(first, last, sortedSet.getElementCount());
+        return new RankRange(0, sortedSet.getElementCount(), isDescending)
             .slice(indexes.start(), indexes.count());
       };
     }
     Bound min = parseBound(arguments.getBytes(isDescending ? index + 1 : index), false);
     Bound max = parseBound(arguments.getBytes(isDescending ? index : index + 1), true);
-    return ranks -> {
-      RankRange range = RankRange.between(min.findRank(ranks), max.findRank(ranks));
+    return sortedSet -> {
+      RankRange range = RankRange.between(min.findRank(sortedSet), max.findRank(sortedSet));
       return isDescending ? range.reverse() : range;
     };
   }
@@ -56,31 +57,31 @@ enum RangeKind {
         followsEqualElements
             ? ScoreOrder.createKeyAbove(score)
             : ScoreOrder.createKey(score, new byte[0]);
-    return ranks -> ranks.countKeysBelow(key);
+    return sortedSet -> sortedSet.getRanks().countKeysBelow(key);
   }
 
   private static Bound parseMemberBound(byte[] word, boolean followsEqualElement) {
     if (word.length == 1 && (word[0] == '-' || word[0] == '+')) {
-      return ranks -> word[0] == '-' ? 0 : ranks.getKeyCount();
+      return sortedSet -> word[0] == '-' ? 0 : sortedSet.getElementCount();
     }
     if (word.length == 0 || (word[0] != '(' && word[0] != '[')) {
       throw new CommandException("ERR min or max not valid string range item");
     }
     // A trailing zero byte makes the lowest member that is above the given one.
     byte[] member = Arrays.copyOfRange(word, 1, word.length + (followsEqualElement ? 1 : 0));
-    return ranks -> ranks.getKeyCount() == 0 ? 0 : countMembersBelow(ranks, member);
+    return sortedSet -> sortedSet.getElementCount() == 0 ? 0 : countMembersBelow(sortedSet, member);
   }
 
-  private static long countMembersBelow(RankTree ranks, byte[] member) {
+  private static long countMembersBelow(CollectionReader sortedSet, byte[] member) {
+    RankTree ranks = sortedSet.getRanks();
     double score = ScoreOrder.extractScore(ranks.getKey(0));
     if (score == ScoreOrder.extractScore(ranks.getKey(ranks.getKeyCount() - 1))) {
-      return ranks.countKeysBelow(ScoreOrder.createKey(score, member));
+      return ScoreOrder.countMembersBelow(sortedSet, score, member);
     }
     long low = 0;
     for (long high = ranks.getKeyCount(); low < high; ) {
       long middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(ScoreOrder.INSTANCE.extractName(ranks.getKey(middle)), member)
-          < 0) {
+      if (Arrays.compareUnsigned(sortedSet.getNameAt(middle), member) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -63,7 +63,7 @@ final class RangeQuery {
   /** A negative offset selects nothing, and a negative limit is none. */
   RankRange findRanks(CollectionReader sortedSet) {
     return range
-        .findRanks(sortedSet.getRanks())
+        .findRanks(sortedSet)
         .slice(offset < 0 ? Long.MAX_VALUE : offset, limit < 0 ? Long.MAX_VALUE : limit);
   }
 }

@@ -169,10 +169,11 @@ final class SortedSetAlgebraCommands {
             (_, earlier) -> {
               if (earlier == null) {
                 SetOperation.countResultElement(keyspace, element.name());
+                return new ScoredMember(element.name(), score);
               }
+              // The map's key has the earlier copy of the member, which alone is counted.
               return new ScoredMember(
-                  element.name(),
-                  earlier == null ? score : aggregator.applyAsDouble(earlier.score, score));
+                  earlier.member, aggregator.applyAsDouble(earlier.score, score));
             });
         return true;
       });

@@ -69,8 +69,7 @@ final class SortedSetCommands {
     if (value == null) {
       return withScore ? Reply.NULL_ARRAY : Reply.NULL;
     }
-    long rank =
-        sortedSet.getRanks().countKeysBelow(ScoreOrder.INSTANCE.createRankKey(member, value));
+    long rank = ScoreOrder.countMembersBelow(sortedSet, Scores.decodeScore(value), member);
     Reply reply = Reply.integer(isDescending ? sortedSet.getElementCount() - 1 - rank : rank);
     return withScore ? Reply.array(reply, Scores.createReply(value)) : reply;
   }

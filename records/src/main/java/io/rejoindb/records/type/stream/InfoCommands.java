@@ -2,11 +2,11 @@ package io.rejoindb.records.type.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.keyspace.KeyspaceReader;
+import io.rejoindb.records.reply.ArrayReplyBuilder;
 import io.rejoindb.records.type.collection.RankRange;
 import io.rejoindb.records.type.stream.StreamSchema.Activity;
 import io.rejoindb.records.type.stream.StreamSchema.Cursor;
@@ -15,6 +15,7 @@ import io.rejoindb.records.type.stream.StreamSchema.Metadata;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** {@code XPENDING} and {@code XINFO}. */
@@ -69,18 +70,19 @@ final class InfoCommands {
     if (ranks.count() == 0) {
       return Reply.array(Reply.integer(0), Reply.NULL, Reply.NULL, Reply.NULL_ARRAY);
     }
-    List<Reply> consumers = new ArrayList<>();
+    ArrayReplyBuilder consumers = new ArrayReplyBuilder(group.stream.elements.getKeyspace());
     for (String consumer : group.consumers.listSuffixes()) {
       long count = group.getPendingOf(consumer).countElements();
       if (count > 0) {
-        consumers.add(Reply.array(convertName(consumer), Reply.bulk(Long.toString(count))));
+        consumers.addElement(
+            () -> Reply.array(convertName(consumer), Reply.bulk(Long.toString(count))));
       }
     }
     return Reply.array(
         Reply.integer(ranks.count()),
         group.pending.getId(ranks.start()).toReply(),
         group.pending.getId(ranks.reverse().getRank(0)).toReply(),
-        Reply.array(consumers));
+        consumers.build());
   }
 
   /**
@@ -93,20 +95,19 @@ final class InfoCommands {
       IdRange ids,
       long maxCount,
       Function<Delivery, List<Reply>> describer) {
-    List<Reply> rows = new ArrayList<>();
+    ArrayReplyBuilder rows = new ArrayReplyBuilder(group.stream.elements.getKeyspace());
     RankRange ranks = pending.findRanks(ids);
-    for (long index = 0; index < ranks.count() && rows.size() < maxCount; index++) {
+    for (long index = 0; index < ranks.count() && rows.getElementCount() < maxCount; index++) {
       StreamId id = pending.getId(ranks.getRank(index));
       Delivery delivery = group.findDelivery(id);
       List<Reply> row = new ArrayList<>(delivery == null ? List.of() : describer.apply(delivery));
       if (delivery != null && !row.isEmpty()) {
         row.addFirst(id.toReply());
         row.add(Reply.integer(delivery.count()));
-        rows.add(Reply.array(row));
-        group.stream.elements.countHeldBytes(ReplySizes.estimateHeapBytes(rows.getLast()));
+        rows.addElement(() -> Reply.array(row));
       }
     }
-    return Reply.array(rows);
+    return rows.build();
   }
 
   private static Reply executeXinfo(KeyspaceReader keyspace, Arguments arguments) {
@@ -177,10 +178,10 @@ final class InfoCommands {
 
   private static Reply describeGroups(
       StoredStream stream, Function<ConsumerGroup, Properties> describer) {
-    return Reply.array(
-        stream.listGroupNames().stream()
-            .map(name -> describer.apply(new ConsumerGroup(stream, name)).toReply())
-            .toList());
+    return ArrayReplyBuilder.convertItems(
+        stream.elements.getKeyspace(),
+        stream.listGroupNames(),
+        name -> describer.apply(new ConsumerGroup(stream, name)).toReply());
   }
 
   private static Properties addProgress(Properties properties, ConsumerGroup group) {
@@ -196,26 +197,25 @@ final class InfoCommands {
   }
 
   private static Properties describeGroupFully(ConsumerGroup group, long maxCount) {
-    List<Reply> consumers = new ArrayList<>();
-    for (String consumer : group.consumers.listSuffixes()) {
-      Activity activity = requireNonNull(group.findActivity(consumer));
-      Section owned = group.getPendingOf(consumer);
-      consumers.add(
-          new Properties()
-              .addName(consumer)
-              .addCount("seen-time", activity.seenMillis())
-              .addCount("active-time", activity.activeMillis())
-              .addCount("pel-count", owned.countElements())
-              .addValue(
-                  "pending",
-                  listDeliveries(
-                      group,
-                      owned,
-                      IdRange.ALL,
-                      maxCount,
-                      delivery -> List.of(Reply.integer(delivery.timeMillis()))))
-              .toReply());
-    }
+    Reply consumers =
+        describeEachConsumer(
+            group,
+            (consumer, activity) -> {
+              Section owned = group.getPendingOf(consumer);
+              return new Properties()
+                  .addName(consumer)
+                  .addCount("seen-time", activity.seenMillis())
+                  .addCount("active-time", activity.activeMillis())
+                  .addCount("pel-count", owned.countElements())
+                  .addValue(
+                      "pending",
+                      listDeliveries(
+                          group,
+                          owned,
+                          IdRange.ALL,
+                          maxCount,
+                          delivery -> List.of(Reply.integer(delivery.timeMillis()))));
+            });
     return addProgress(new Properties().addName(group.name), group)
         .addCount("pel-count", group.pending.countElements())
         .addValue(
@@ -228,27 +228,31 @@ final class InfoCommands {
                 delivery ->
                     List.of(
                         convertName(delivery.consumer()), Reply.integer(delivery.timeMillis()))))
-        .addValue("consumers", Reply.array(consumers));
+        .addValue("consumers", consumers);
   }
 
   private static Reply describeConsumers(ConsumerGroup group, long nowMillis) {
-    List<Reply> consumers = new ArrayList<>();
-    for (String consumer : group.consumers.listSuffixes()) {
-      Activity activity = requireNonNull(group.findActivity(consumer));
-      long activeMillis = activity.activeMillis();
-      consumers.add(
-          new Properties()
-              .addName(consumer)
-              .addCount("pending", group.getPendingOf(consumer).countElements())
-              .addCount("idle", Math.max(0, nowMillis - activity.seenMillis()))
-              .addCount(
-                  "inactive",
-                  activeMillis == StreamSchema.UNKNOWN
-                      ? activeMillis
-                      : Math.max(0, nowMillis - activeMillis))
-              .toReply());
-    }
-    return Reply.array(consumers);
+    return describeEachConsumer(
+        group,
+        (consumer, activity) ->
+            new Properties()
+                .addName(consumer)
+                .addCount("pending", group.getPendingOf(consumer).countElements())
+                .addCount("idle", Math.max(0, nowMillis - activity.seenMillis()))
+                .addCount(
+                    "inactive",
+                    activity.activeMillis() == StreamSchema.UNKNOWN
+                        ? StreamSchema.UNKNOWN
+                        : Math.max(0, nowMillis - activity.activeMillis())));
+  }
+
+  private static Reply describeEachConsumer(
+      ConsumerGroup group, BiFunction<String, Activity, Properties> describer) {
+    return ArrayReplyBuilder.convertItems(
+        group.stream.elements.getKeyspace(),
+        group.consumers.listSuffixes(),
+        consumer ->
+            describer.apply(consumer, requireNonNull(group.findActivity(consumer))).toReply());
   }
 
   private static Reply convertName(String name) {

@@ -3,12 +3,15 @@ package io.rejoindb.records.type.stream;
 import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.reply.ValueReplies;
 import io.rejoindb.records.type.collection.CollectionEditor;
 import io.rejoindb.records.type.collection.CollectionReader;
 import io.rejoindb.records.type.collection.CollectionReplies;
 import io.rejoindb.records.type.collection.RankRange;
+import io.rejoindb.records.type.collection.StoredElement;
 import io.rejoindb.records.type.stream.StreamSchema.Metadata;
 import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +84,24 @@ final class StoredStream {
 
   /** Returns the id and the fields of an entry, which are nil if it has been deleted. */
   Reply readEntry(StreamId id) {
-    byte[] value = elements.getValue(StreamSchema.toBytes(id.toString()));
-    List<Reply> fields = value == null ? List.of() : EntryFields.decode(value);
-    elements.countHeldBytes((fields.size() + 3L) * ReplySizes.ELEMENT_OVERHEAD_BYTES);
-    return Reply.array(id.toReply(), value == null ? Reply.NULL_ARRAY : Reply.array(fields));
+    byte[] name = StreamSchema.toBytes(id.toString());
+    StoredElement element = elements.findStoredElement(name);
+    elements.countHeldBytes(3L * ReplySizes.ELEMENT_OVERHEAD_BYTES);
+    if (element != null && element.getValueLength() > ValueReplies.MAX_UNSTREAMED_BYTES) {
+      return Reply.array(id.toReply(), EntryFields.readWords(elements.getKeyspace(), element));
+    }
+    byte[] value =
+        element == null
+            ? elements.findPackedValue(name)
+            : element.readValue(elements.getKeyspace());
+    if (value == null) {
+      return Reply.array(id.toReply(), Reply.NULL_ARRAY);
+    }
+    List<Reply> fields = new ArrayList<>();
+    EntryFields.visitWords(value, fields::add);
+    elements.countHeldBytes(
+        value.length + (long) fields.size() * ReplySizes.ELEMENT_OVERHEAD_BYTES);
+    return Reply.array(id.toReply(), Reply.array(fields));
   }
 
   /** Returns the entries with {@code ranks}. It must precede any change of this stream. */

@@ -12,7 +12,6 @@ import io.rejoindb.records.type.stream.StreamSchema.Activity;
 import io.rejoindb.records.type.stream.StreamSchema.Cursor;
 import io.rejoindb.records.type.stream.StreamSchema.Delivery;
 import io.rejoindb.records.type.stream.StreamSchema.Metadata;
-import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.HashField;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -181,15 +180,14 @@ public final class StreamRdb {
     ListpackWriter node =
         new ListpackWriter().addInteger(ids.size()).addInteger(0).addInteger(0).addInteger(0);
     for (StreamId id : ids) {
-      List<Reply> words =
-          EntryFields.decode(
-              requireNonNull(stream.elements.getValue(StreamSchema.toBytes(id.toString()))));
+      byte[] value = requireNonNull(stream.elements.getValue(StreamSchema.toBytes(id.toString())));
+      int wordCount = EntryFields.countWords(value);
       node.addInteger(0)
           .addInteger(id.millis() - baseId.millis())
           .addInteger(id.sequence() - baseId.sequence())
-          .addInteger(words.size() / 2);
-      words.forEach(word -> node.addString(((Reply.Bulk) word).toBytes()));
-      node.addInteger(words.size() + 4L);
+          .addInteger(wordCount / 2);
+      EntryFields.visitWords(value, word -> node.addString(word.toBytes()));
+      node.addInteger(wordCount + 4L);
     }
     output.writeString(encodeId(baseId)).writeString(node.toBytes());
   }

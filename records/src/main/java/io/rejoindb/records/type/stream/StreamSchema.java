@@ -133,7 +133,7 @@ final class StreamSchema implements RankOrder {
       }
     } else {
       checkFormat(StreamId.parse(name).toString().equals(name));
-      var _ = EntryFields.decode(element.value());
+      var _ = EntryFields.countWords(element.value());
     }
   }
 
