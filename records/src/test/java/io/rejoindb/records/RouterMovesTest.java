@@ -101,6 +101,7 @@ class RouterMovesTest {
     source.call("SET b 1");
     cluster.startMoveAndHold(MOVED_SLOT, MoveRequest.Copy.class::isInstance);
     assertThat(source.call("RJ.FLUSH b 0-16383 t1")).startsWith("NOTAPPLIED");
+    assertThat(source.call("RJ.FLUSH b 0-16383 NOWAIT t0")).startsWith("SLOTSCHANGED");
     cluster.isHeld = _ -> false;
     cluster.finishMoves();
     assertThat(source.call("RJ.FLUSH b 0-16383 t1")).startsWith("SLOTSCHANGED");

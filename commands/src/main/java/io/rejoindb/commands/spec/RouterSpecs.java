@@ -31,7 +31,7 @@ final class RouterSpecs {
     group.addRead("rj.scan", -3).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING);
     group.addRead("rj.owned", -3).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING, SPANS_GROUP);
     group
-        .addWrite("rj.flush", 4)
+        .addWrite("rj.flush", -4)
         .addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING, SPANS_GROUP, DELETES_ALL_KEYS);
     return group.buildSpecs();
   }

@@ -57,6 +57,11 @@ abstract class SurveyRequest extends ClientRequest {
   /** Is called with results that cover each required slot exactly once. */
   abstract void onSurveyed(List<GroupResult> groupResults);
 
+  /** Is called instead of {@link #onSurveyed} if moves keep the results from covering the slots. */
+  void onSurveyAbandoned() {
+    fail(Failures.createNotApplied("slots move faster than all groups can be asked"));
+  }
+
   @Override
   protected void start() {
     startSurvey(new BitSet());
@@ -83,7 +88,7 @@ abstract class SurveyRequest extends ClientRequest {
     }
     minMissingCount = Math.min(minMissingCount, missingSlots.cardinality());
     if (repeatedRoundCount > MAX_REPEATED_ROUND_COUNT) {
-      fail(Failures.createNotApplied("slots move faster than all groups can be asked"));
+      onSurveyAbandoned();
       return;
     }
     Set<Integer> askedGroups = new HashSet<>();

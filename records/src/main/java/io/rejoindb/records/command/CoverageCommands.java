@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * they covered, so that no stale slot map can make a router omit or repeat one.
  */
 final class CoverageCommands {
-  private static final int FLUSH_TOKEN_INDEX = 3;
+  private static final int FLUSH_OPTION_INDEX = 3;
 
   private final CommandHandlers handlers;
 
@@ -51,9 +51,13 @@ final class CoverageCommands {
             handlers.getCommand(spec).execute(keyspace, words));
   }
 
-  /** {@code RJ.FLUSH key ranges token}. */
+  /** {@code RJ.FLUSH key ranges [NOWAIT] token}. */
   private static Reply executeFlush(KeyspaceWriter keyspace, Arguments arguments) {
-    byte[] token = TransactionSyntax.parseToken(arguments, FLUSH_TOKEN_INDEX);
+    boolean reportsMoves = arguments.getCount() > FLUSH_OPTION_INDEX + 1;
+    if (reportsMoves && (arguments.getCount() > FLUSH_OPTION_INDEX + 2 || !arguments.isKeyword(FLUSH_OPTION_INDEX, "NOWAIT"))) {
+      throw Arguments.createSyntaxError();
+    }
+    byte[] token = TransactionSyntax.parseToken(arguments, arguments.getCount() - 1);
     return TokenRunner.runOnce(
         keyspace,
         token,
@@ -63,6 +67,9 @@ final class CoverageCommands {
           String ownedSlots = formatOwnedSlots(keyspace);
           if (!Arrays.equals(ownedSlots.getBytes(US_ASCII), arguments.getBytes(2))) {
             throw new CommandException("SLOTSCHANGED this group now owns slots " + ownedSlots);
+          }
+          if (reportsMoves && !keyspace.getOwnership().moves().isEmpty()) {
+            throw new CommandException("SLOTSCHANGED this group is moving slots");
           }
           keyspace.getRecords().deleteAllRecords();
           return Reply.OK;

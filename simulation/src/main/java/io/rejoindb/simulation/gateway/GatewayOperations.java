@@ -23,7 +23,7 @@ final class GatewayOperations {
 
   private final Environment environment;
   private final SeededRandom random;
-  private final boolean mayFail;
+  final boolean mayFail;
   private final int maxPaddingLength;
   private final List<AppendHistory> histories;
   private final List<String> keys;

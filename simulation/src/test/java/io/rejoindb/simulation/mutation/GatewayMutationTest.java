@@ -32,6 +32,7 @@ class GatewayMutationTest extends SeededMutationTest {
           the slot map is trusted ~ SurveyRequest ~ if (missingSlots.isEmpty()) { ~ if (missingSlots.isEmpty() || results.size() > 1) { ~ GatewayCoversAllSlots
           a scan ends with its group ~ ScanRequest ~ cursor = page.cursor(); ~ cursor = keys.size() < requestedCount ? 0 : page.cursor(); ~ GatewayCoversAllSlots
           a refused flush counts as done ~ FlushRequest ~ !haveSlotsChanged && outcome ~ haveSlotsChanged || outcome ~ GatewayCoversAllSlots
+          moved slots are not flushed ~ FlushRequest ~ if (slot == HashSlots.SLOT_COUNT) { ~ if (slot >= 0) { ~ GatewayCoversAllSlots
           each attempt has a new token ~ client.Call ~ if (token == null) { ~ if (true) { ~ GatewayWritesApplyOnce
           a token is dropped in a slot move ~ client.Call ~ lastFailure = new ErrorReplyException(error); ~ token = null; ~ GatewayWritesApplyOnce
           a batch runs in reverse ~ BatchCommands ~ long replyBytes = 0; ~ long replyBytes = 0; steps = steps.stream().allMatch(each -> each.spec().getName().equals("append")) ? steps.reversed() : steps; ~ GatewayIsLinearizable
