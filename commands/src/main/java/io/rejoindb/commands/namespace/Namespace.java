@@ -157,7 +157,7 @@ public final class Namespace {
             TransactionSyntax.parseTransaction(arguments, keyVisitor).steps().stream()
                 .map(step -> collectReplacements(step.spec(), step.words(), replacements))
                 .toList();
-        yield reply -> mapTransactionReply(stepMappers, reply);
+        yield reply -> mapTransactionReply(stepMappers, mapGroupError(reply));
       }
       case "rj.range" -> {
         replaceRangeBounds(arguments, replacements);
@@ -166,6 +166,7 @@ public final class Namespace {
       case "lmpop", "zmpop", "blmpop", "bzmpop", "blpop", "brpop", "bzpopmin", "bzpopmax" ->
           this::mapPopReply;
       case "xread", "xreadgroup" -> this::mapStreamsReply;
+      case "xpending", "xclaim", "xautoclaim", "xgroup", "xinfo" -> this::mapGroupError;
       case "copy" -> {
         replaceTargetDatabase(arguments, replacements);
         yield UnaryOperator.identity();
@@ -215,8 +216,17 @@ public final class Namespace {
           Reply.array(streams.stream().map(this::mapPopReply).toList());
       // Only the keys of the map are bulk strings.
       case Reply.Map(List<Reply> keysAndEntries) -> Reply.map(removePrefixes(keysAndEntries));
-      default -> reply;
+      case Reply.PairMap(List<Reply> keysAndEntries) -> new Reply.PairMap(removePrefixes(keysAndEntries));
+      case Reply.Null _, Reply.SimpleError _ -> mapGroupError(reply);
+      default -> throw new IllegalStateException("a reply of streams is a " + reply.getClass());
     };
+  }
+
+  /** {@code NOGROUP} is the only error that quotes a key. {@code TXNABORT} may contain it. */
+  private Reply mapGroupError(Reply reply) {
+    return reply instanceof Reply.SimpleError(String message) && message.contains("NOGROUP ")
+        ? Reply.error(message.replaceFirst("(key|key name) '" + Pattern.quote(new String(prefix, US_ASCII)), "$1 '"))
+        : reply;
   }
 
   private Reply mapRangeReply(Reply reply) {

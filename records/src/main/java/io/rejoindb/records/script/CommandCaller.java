@@ -110,11 +110,13 @@ final class CommandCaller {
     if (namespace != null) {
       spec.checkWords(command.words());
     }
-    return command
-        .replyMapper()
-        .apply(
-            keyspace.runForTemporaryReply(
-                () -> handlers.getCommand(spec).execute(keyspace, command.words())));
+    Reply reply;
+    try {
+      reply = keyspace.runForTemporaryReply(() -> handlers.getCommand(spec).execute(keyspace, command.words()));
+    } catch (CommandException failure) {
+      reply = failure.toNestedReply();
+    }
+    return command.replyMapper().apply(reply);
   }
 
   private Reply callLocalCommand(Arguments arguments) {
