@@ -15,7 +15,8 @@ class NamespaceScriptTest {
   void scriptSeesNoStoredKeyInAnyReplyOrError() {
     MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
     Set<String> commandsWithKeyInReply = new HashSet<>();
-    for (var templates : List.of(CommandGenerator.STREAM_TEMPLATES, CommandGenerator.listAllTemplates())) {
+    for (var templates :
+        List.of(CommandGenerator.STREAM_TEMPLATES, CommandGenerator.listAllTemplates())) {
       CommandGenerator generator = new CommandGenerator(1).selectTemplates(templates);
       for (int count = 0; count < 3000; count++) {
         String command = generator.drawCommand();

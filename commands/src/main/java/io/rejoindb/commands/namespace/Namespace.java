@@ -216,7 +216,8 @@ public final class Namespace {
           Reply.array(streams.stream().map(this::mapPopReply).toList());
       // Only the keys of the map are bulk strings.
       case Reply.Map(List<Reply> keysAndEntries) -> Reply.map(removePrefixes(keysAndEntries));
-      case Reply.PairMap(List<Reply> keysAndEntries) -> new Reply.PairMap(removePrefixes(keysAndEntries));
+      case Reply.PairMap(List<Reply> keysAndEntries) ->
+          new Reply.PairMap(removePrefixes(keysAndEntries));
       case Reply.Null _, Reply.SimpleError _ -> mapGroupError(reply);
       default -> throw new IllegalStateException("a reply of streams is a " + reply.getClass());
     };
@@ -225,7 +226,9 @@ public final class Namespace {
   /** {@code NOGROUP} is the only error that quotes a key. {@code TXNABORT} may contain it. */
   private Reply mapGroupError(Reply reply) {
     return reply instanceof Reply.SimpleError(String message) && message.contains("NOGROUP ")
-        ? Reply.error(message.replaceFirst("(key|key name) '" + Pattern.quote(new String(prefix, US_ASCII)), "$1 '"))
+        ? Reply.error(
+            message.replaceFirst(
+                "(key|key name) '" + Pattern.quote(new String(prefix, US_ASCII)), "$1 '"))
         : reply;
   }
 

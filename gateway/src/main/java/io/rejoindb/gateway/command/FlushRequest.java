@@ -1,21 +1,21 @@
 package io.rejoindb.gateway.command;
 
-import io.rejoindb.resp.HashSlots;
-import java.util.Arrays;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.client.SlotKeys;
-import io.rejoindb.gateway.ordering.Failures;
 import io.rejoindb.gateway.ordering.SlotCommand;
+import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.SlotRanges;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * {@code FLUSHALL} of the whole cluster, which deletes each key at most once. A group flushes only
- * if it still owns exactly the surveyed slots, and moves none. The keys of the slots that moves keep from that are
- * deleted one by one. The survey also keeps a flush from starting while a group is down.
+ * if it still owns exactly the surveyed slots, and moves none. The keys of the slots that moves
+ * keep from that are deleted one by one. The survey also keeps a flush from starting while a group
+ * is down.
  */
 final class FlushRequest extends SurveyRequest {
   private static final byte[] FLUSH = encodeWord("RJ.FLUSH");
@@ -71,7 +71,9 @@ final class FlushRequest extends SurveyRequest {
 
   private void flushGroup(BitSet slots, boolean reportsMoves) {
     int slot = slots.nextSetBit(0);
-    byte[][] words = {FLUSH, SlotKeys.getKey(slot), encodeWord(SlotRanges.formatSlots(slots)), NO_WAIT};
+    byte[][] words = {
+      FLUSH, SlotKeys.getKey(slot), encodeWord(SlotRanges.formatSlots(slots)), NO_WAIT
+    };
     sendCommand(
         slot,
         SlotCommand.Kind.UNBATCHED_WRITE,
@@ -123,15 +125,21 @@ final class FlushRequest extends SurveyRequest {
       return;
     }
     ScanPage page = ScanPage.parseReply(reply);
-    long nextCursor = page.cursor() == 0 ? ScanPage.computeFirstCursor(HashSlots.SLOT_COUNT) : page.cursor();
+    long nextCursor =
+        page.cursor() == 0 ? ScanPage.computeFirstCursor(HashSlots.SLOT_COUNT) : page.cursor();
     for (Reply element : page.keys()) {
       byte[] key = ((Reply.Bulk) element).toBytes();
       int slot = HashSlots.computeSlot(key);
-      if (!flushedSlots.get(slot) && (slot > lastDeletedSlot || Arrays.compareUnsigned(key, lastDeletedKey) > 0)) {
+      if (!flushedSlots.get(slot)
+          && (slot > lastDeletedSlot || Arrays.compareUnsigned(key, lastDeletedKey) > 0)) {
         lastDeletedSlot = slot;
         lastDeletedKey = key;
         pendingCount++;
-        sendCommand(slot, SlotCommand.Kind.WRITE, new byte[][] {DELETE, key}, result -> onDeleted(result, nextCursor));
+        sendCommand(
+            slot,
+            SlotCommand.Kind.WRITE,
+            new byte[][] {DELETE, key},
+            result -> onDeleted(result, nextCursor));
       }
     }
     if (pendingCount == 0) {

@@ -54,7 +54,9 @@ final class CoverageCommands {
   /** {@code RJ.FLUSH key ranges [NOWAIT] token}. */
   private static Reply executeFlush(KeyspaceWriter keyspace, Arguments arguments) {
     boolean reportsMoves = arguments.getCount() > FLUSH_OPTION_INDEX + 1;
-    if (reportsMoves && (arguments.getCount() > FLUSH_OPTION_INDEX + 2 || !arguments.isKeyword(FLUSH_OPTION_INDEX, "NOWAIT"))) {
+    if (reportsMoves
+        && (arguments.getCount() > FLUSH_OPTION_INDEX + 2
+            || !arguments.isKeyword(FLUSH_OPTION_INDEX, "NOWAIT"))) {
       throw Arguments.createSyntaxError();
     }
     byte[] token = TransactionSyntax.parseToken(arguments, arguments.getCount() - 1);

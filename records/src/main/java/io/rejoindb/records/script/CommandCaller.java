@@ -112,7 +112,9 @@ final class CommandCaller {
     }
     Reply reply;
     try {
-      reply = keyspace.runForTemporaryReply(() -> handlers.getCommand(spec).execute(keyspace, command.words()));
+      reply =
+          keyspace.runForTemporaryReply(
+              () -> handlers.getCommand(spec).execute(keyspace, command.words()));
     } catch (CommandException failure) {
       reply = failure.toNestedReply();
     }

@@ -1,5 +1,6 @@
 package io.rejoindb.resp.search;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,11 @@ final class QueryParser {
   private static final int MAX_QUERY_BYTES = 64 << 10;
   private static final int MAX_CONDITION_COUNT = 32;
   private static final int MAX_TAG_COUNT = 256;
+
+  /** A parameter counts for each use, and a tag for each of its spellings. */
+  private static final int MAX_TOTAL_TAG_BYTES = 1 << 20;
+
+  private static final int MAX_SPELLING_COUNT = 4096;
   private static final int END = -1;
 
   private final byte[] text;
@@ -29,6 +35,8 @@ final class QueryParser {
   private final IndexDefinition definition;
   private int position;
   private int tagCount;
+  private long totalTagBytes;
+  private int spellingCount;
 
   QueryParser(SearchRequest request, IndexDefinition definition) {
     text = request.query();
@@ -90,7 +98,7 @@ final class QueryParser {
         throw new SearchException(
             "a query has at most %d tags, of at most %d bytes", MAX_TAG_COUNT, MAX_QUERY_BYTES);
       }
-      tags.add(encoded);
+      tags.addAll(listSpellings(encoded, field));
     } while (trySkip('|'));
     skip('}', "'|' or '}'; escape '*', '{' and '\"' in a tag, since patterns are not supported");
     return tags.stream()
@@ -98,12 +106,42 @@ final class QueryParser {
         .toList();
   }
 
+  /** Returns the encoded tags in the index that equal the encoded {@code tag}. */
+  private List<byte[]> listSpellings(byte[] tag, IndexField field) {
+    List<Integer> sigmaOffsets = field.isCaseSensitive() ? List.of() : FinalSigmas.findOffsets(tag);
+    long count = 1L << Math.min(sigmaOffsets.size(), Integer.SIZE);
+    if (spellingCount + count > MAX_SPELLING_COUNT) {
+      throw new SearchException(
+          "the tags of a query have at most %d spellings; each final sigma doubles those of its tag",
+          MAX_SPELLING_COUNT);
+    }
+    spellingCount += (int) count;
+    totalTagBytes += count * tag.length;
+    if (totalTagBytes > MAX_TOTAL_TAG_BYTES) {
+      throw new SearchException(
+          "the tags of a query have at most %d bytes, counting each use of a parameter",
+          MAX_TOTAL_TAG_BYTES);
+    }
+    return FinalSigmas.listSpellings(tag, sigmaOffsets);
+  }
+
   private byte[] readTag() {
     if (trySkip('$')) {
       return readParameter("|} ");
     }
     if (!trySkip('"')) {
-      return readUntil("|}{*\"");
+      int start = position;
+      byte[] tag = readUntil("|}{*\"");
+      String escapedText = new String(text, start, position - start, ISO_8859_1).strip();
+      if (escapedText.startsWith("w'")
+          || (escapedText.length() > 2
+              && escapedText.startsWith("%")
+              && escapedText.endsWith("%"))) {
+        position = start;
+        throw createSyntaxError(
+            "a quoted or escaped tag, since wildcard and fuzzy patterns are not supported");
+      }
+      return tag;
     }
     byte[] tag = readUntil("\"");
     skip('"', "'\"'");

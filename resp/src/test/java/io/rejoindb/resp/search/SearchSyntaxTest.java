@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class SearchSyntaxTest {
           @state:{lost | late} => true
           @state:{lost} => false
           @state:{ship} => false
+          @state:{\\%a% | "w'a?'" | 5% | %5} => false
           @state:{late} @state:{shipped} => true
           @code:{A,1} => true
           @code:{a,1} => false
@@ -75,6 +78,9 @@ class SearchSyntaxTest {
         "-@state:{a}",
         "@state:{a} | @state:{b}",
         "@state:{a*}",
+        "@state:{w'a?'}",
+        "@state:{b | w'a|b'}",
+        "@state:{ %a% }",
         "@state:{}",
         "@state:{a",
         "@state:[1 2]",
@@ -110,6 +116,35 @@ class SearchSyntaxTest {
   void refusesUnsupportedDefinition(String words, String expectedMessage) {
     assertThatThrownBy(() -> IndexDefinition.parse(1, splitWords(words)))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Βόλος", "Άγιος Νικόλαος", "Πειραιάς-2", "Θεσσαλονίκης"})
+  void tagMatchesInEitherCaseOfAFinalSigma(String word) {
+    List<String> spellings =
+        List.of(word, word.toUpperCase(Locale.ROOT), word.toLowerCase(Locale.ROOT));
+    for (String stored : spellings) {
+      for (String tag : spellings) {
+        SearchQuery query = parseQuery("@state:{" + tag + "}");
+        assertThat(query.matches(query.selectValues(ORDERS, index -> encode(stored))))
+            .as("%s finds %s", tag, stored)
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void refusesAQueryThatExpandsBeyondItsLimits() {
+    String query = "@state:{$tag}".repeat(32);
+    List<byte[]> arguments =
+        Stream.of("orders", query, "PARAMS", "2", "tag", "t".repeat(65_000))
+            .map(word -> encode(word))
+            .toList();
+
+    assertThatThrownBy(() -> SearchQuery.parse(SearchRequest.parse(arguments), ORDERS))
+        .hasMessageContaining("each use of a parameter");
+    assertThatThrownBy(() -> parseQuery("@state:{" + "ως ".repeat(100) + "}"))
+        .hasMessageContaining("spellings");
   }
 
   @Test

@@ -93,7 +93,10 @@ public final class GatewayLoad {
     }
   }
 
-  /** Sends {@code FLUSHALL} while slots move. Unless it may time out, it must delete all keys or none. */
+  /**
+   * Sends {@code FLUSHALL} while slots move. Unless it may time out, it must delete all keys or
+   * none.
+   */
   public void flushDuringMoves(Runnable moveEnder) {
     loop.runFor(random.nextLong(SECOND));
     Reply reply = executeCommand("FLUSHALL");
@@ -105,7 +108,8 @@ public final class GatewayLoad {
         .counters()
         .increment(isFlushed ? GatewayPath.FLUSH_FINISHED : GatewayPath.FLUSH_FAILED);
     boolean isRefused = GatewayOperations.hasCode(reply, "NOTAPPLIED");
-    if (!(operations.mayFail && GatewayOperations.hasCode(reply, "UNKNOWNOUTCOME")) && !((isFlushed || isRefused)
+    if (!(operations.mayFail && GatewayOperations.hasCode(reply, "UNKNOWNOUTCOME"))
+        && !((isFlushed || isRefused)
             && keyCount.equals(Reply.integer(isFlushed ? 0 : operations.listKeys().size())))) {
       throw new Violation(
           "GatewayCoversAllSlots", "FLUSHALL got " + reply + ", and left " + keyCount);
