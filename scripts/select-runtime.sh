@@ -50,7 +50,7 @@ select_runtime() {
   elif [ -n "$jvm_only_options" ] && [ "$runtime_setting" = auto ]; then
     obstacle="REJOINDB_JAVA_OPTIONS has$jvm_only_options"
   elif ! REJOINDB_NATIVE_PROBE=true "$1/lib/server/rejoindb-server" 2>/dev/null; then
-    obstacle="the native executable needs x86-64-v3, zlib, and a glibc as new as its builder's"
+    obstacle="the native executable needs x86-64-v3 with AES and CLMUL, zlib, and a glibc as new as its builder's"
   fi
   if [ -z "$obstacle" ]; then
     runtime=native

@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.operations;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -85,6 +86,20 @@ class NativeRuntimeTest {
       }
       gateway.kill();
     }
+  }
+
+  /** The JDK's Java code for AES-GCM copies a snapshot at a tenth of the rate. */
+  @Test
+  void encryptsWithTheInstructionsOfTheCpu() throws Exception {
+    LocalCluster cluster = createCluster(GROUP_OF_THREE, "true");
+    ServerProcess process = cluster.start(cluster.getLocalNames().getFirst());
+    process.waitForEvent("LISTENING", LocalCluster.TIMEOUT);
+
+    String executable =
+        Files.readString(Path.of("/proc/" + process.getHandle().pid(), "exe"), ISO_8859_1);
+
+    assertThat(List.of("StubsGen_aesEncrypt", "StubsGen_ghashProcessBlocks"))
+        .allMatch(executable::contains);
   }
 
   /** Growing the table later would stall the thread that accepts a connection. */
