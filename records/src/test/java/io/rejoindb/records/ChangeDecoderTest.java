@@ -158,6 +158,24 @@ class ChangeDecoderTest {
         .containsExactly(List.of("expire", "string"), List.of("expire"), List.of("delete"));
   }
 
+  @ParameterizedTest(name = "in a fork: {0}")
+  @ValueSource(booleans = {false, true})
+  void eachCommandOfABatchIsATransaction(boolean isInFork) throws IOException {
+    String batch = "RJ.BATCH a DO 2 INCR a DO 2 INCR a DO 5 MSET a 7 {a}b 8 DO 2 DEL a DO 4 HSET a f v";
+    if (isInFork) {
+      group.executeInFork(batch);
+    } else {
+      group.executeRequest(List.of(batch));
+    }
+    group.commitEntry();
+
+    assertThat(decodeNewEntries())
+        .map(transaction ->
+            transaction.changes().stream().map(ChangeDecoderTest::describeKind).toList())
+        .containsExactly(
+            List.of("string"), List.of("string"), List.of("string", "string"), List.of("delete"), List.of("hash"));
+  }
+
   @Test
   void stagedValueNeedsItsEarlierEntries() throws IOException {
     group.executeRequest(List.of("SET a " + LARGE_VALUE), group::commitEntry);

@@ -126,12 +126,20 @@ public final class RowOverlay implements RowReader {
     return row;
   }
 
-  /** Adds the changes of the open entry of {@code other}. */
+  /**
+   * Adds the changes of the open entry of {@code other}. Its first transaction continues the current
+   * one, and the others stay apart.
+   */
   public void addOpenChanges(RowOverlay other) {
     other.removeDiscardedRows();
+    PendingRow previous = null;
     for (PendingRow row : other.openEntry) {
+      if (previous != null && previous.transactionNumber != row.transactionNumber) {
+        beginTransaction();
+      }
+      previous = row;
       // An annotation may refer to a deletion that has been replaced.
-      if (!row.isReplaced() || row.change.tag() == EntryPayload.TAG_DELETE) {
+      if (!row.isIntermediate() || row.change.tag() == EntryPayload.TAG_DELETE) {
         addChange(row.change);
       }
     }
