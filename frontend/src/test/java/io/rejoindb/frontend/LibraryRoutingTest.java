@@ -36,6 +36,26 @@ class LibraryRoutingTest extends FrontendTestBase {
     assertThat(client.call("GET b")).isEqualTo("1");
   }
 
+  @Test
+  void publishesForTheClusterClientsOfLettuceAndRedisPy() throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME Lettuce", "CLUSTER MYID");
+
+    assertThat(client.call("PUBLISH channel message")).matches("\\d+");
+    assertThat(client.call("COMMAND INFO publish")).contains("pubsub").doesNotContain("movablekeys");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A script without keys cannot be told from one that Lettuce has rerouted",
+      withExceptions = AssertionError.class)
+  void runsAScriptWithoutKeysOnTheDefaultConnectionOfLettuce() throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME Lettuce", "CLUSTER MYID");
+
+    assertThat(client.call("EVAL return(1) 0")).isEqualTo("1");
+  }
+
   @ParameterizedTest
   @CsvSource({"Lettuce, PING, PING", "Lettuce, GET b, CLUSTER MYID", "jedis, PING, CLUSTER MYID"})
   void executesCommandsWithoutAKeyOnOtherConnections(

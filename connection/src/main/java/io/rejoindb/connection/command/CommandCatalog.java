@@ -1,5 +1,6 @@
 package io.rejoindb.connection.command;
 
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.ArgumentPositions;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
@@ -72,7 +73,10 @@ final class CommandCatalog {
       if (command.isSupported()) {
         String flag =
             command.equals(CommandSpecs.WATCH) ? "fast" : command.isWrite() ? "write" : "readonly";
-        if (command.hasMovableKeys()) {
+        if (command.hasMovableKeys() && command.hasFlag(CommandFlag.PUBLISHES)) {
+          // With this flag, redis-py routes by the channel instead of asking for the keys.
+          addEntry(byName, command.getName(), command.getArity(), ArgumentPositions.NONE, flag, "pubsub");
+        } else if (command.hasMovableKeys()) {
           addEntry(
               byName,
               command.getName(),

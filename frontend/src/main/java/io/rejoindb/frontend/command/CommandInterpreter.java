@@ -100,7 +100,7 @@ public final class CommandInterpreter {
       return local.refuseCommand(delayError);
     }
     int slot = command.computeSlot(arguments);
-    Reply groupError = client.getLettuceReroutes().checkCommand(client.getProfile(), slot);
+    Reply groupError = client.getLettuceReroutes().checkCommand(client.getProfile(), command, slot);
     if (groupError != null) {
       return local.rejectCommand(groupError);
     }

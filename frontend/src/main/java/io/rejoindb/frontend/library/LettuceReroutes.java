@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.library;
 
+import io.rejoindb.commands.spec.CommandFlag;
 import static java.util.stream.Collectors.toSet;
 
 import io.rejoindb.commands.spec.CommandSpec;
@@ -52,12 +53,13 @@ public final class LettuceReroutes {
     hasRequestedNodeId = true;
   }
 
-  /** Records a data command for {@code slot}, and returns an error if its group is unknown. */
-  public @Nullable Reply checkCommand(ClientProfile profile, int slot) {
+  /** Records a data command for {@code slot}, and returns an error if it needs an unknown group. */
+  public @Nullable Reply checkCommand(ClientProfile profile, CommandSpec command, int slot) {
     hasSentKey |= slot != Request.NO_SLOT;
     return profile == ClientProfile.LETTUCE
             && hasRequestedNodeId
             && !hasSentKey
+            && !command.hasFlag(CommandFlag.PUBLISHES)
             && topology.listGroups().size() > 1
         ? UNKNOWN_GROUP_ERROR
         : null;
