@@ -42,7 +42,9 @@ class LibraryRoutingTest extends FrontendTestBase {
     client.callAll("CLIENT SETINFO LIB-NAME Lettuce", "CLUSTER MYID");
 
     assertThat(client.call("PUBLISH channel message")).matches("\\d+");
-    assertThat(client.call("COMMAND INFO publish")).contains("pubsub").doesNotContain("movablekeys");
+    assertThat(client.call("COMMAND INFO publish"))
+        .contains("pubsub")
+        .doesNotContain("movablekeys");
   }
 
   @Test

@@ -172,6 +172,7 @@ class BallotTest {
     first.moveSlots(SLOTS, added);
     added.call("SET {t} new");
     first.mover.stopIfOutdated(added.id);
+    cluster.runFor(Duration.ofMillis(10));
     assertThat(first.call("SET {s} v")).isEqualTo("OK");
     initialGroups.forEach(group -> group.forceRecover(entryCounts.get(group.id.value())));
     cluster.finishBallot(cluster.createCoordinator(BallotGoal.ofGroups(GROUPS)));

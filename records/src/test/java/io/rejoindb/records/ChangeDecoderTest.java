@@ -161,7 +161,8 @@ class ChangeDecoderTest {
   @ParameterizedTest(name = "in a fork: {0}")
   @ValueSource(booleans = {false, true})
   void eachCommandOfABatchIsATransaction(boolean isInFork) throws IOException {
-    String batch = "RJ.BATCH a DO 2 INCR a DO 2 INCR a DO 5 MSET a 7 {a}b 8 DO 2 DEL a DO 4 HSET a f v";
+    String batch =
+        "RJ.BATCH a DO 2 INCR a DO 2 INCR a DO 5 MSET a 7 {a}b 8 DO 2 DEL a DO 4 HSET a f v";
     if (isInFork) {
       group.executeInFork(batch);
     } else {
@@ -173,7 +174,11 @@ class ChangeDecoderTest {
         .map(transaction ->
             transaction.changes().stream().map(ChangeDecoderTest::describeKind).toList())
         .containsExactly(
-            List.of("string"), List.of("string"), List.of("string", "string"), List.of("delete"), List.of("hash"));
+            List.of("string"),
+            List.of("string"),
+            List.of("string", "string"),
+            List.of("delete"),
+            List.of("hash"));
   }
 
   @Test

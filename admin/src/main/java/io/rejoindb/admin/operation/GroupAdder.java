@@ -5,6 +5,7 @@ import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.bootstrap.BootstrapFile;
 import io.rejoindb.admin.slots.OwnershipSurvey;
+import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.config.AddressFile;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
@@ -80,6 +81,21 @@ public final class GroupAdder {
     if (BootstrapFile.findPendingBatch(client.getConfig()).isPresent()) {
       checkGroupsAreNew(client, batch, poller);
       ClusterInitializer.initialize(client, batch, poller);
+    } else if (batch.firstId() > 0 && !Files.exists(client.getConfig().getBootstrapFile(batch))) {
+      checkGroupsExist(client, batch);
+    }
+  }
+
+  /** Only the directory in which an addition began shows whether it has finished. */
+  private static void checkGroupsExist(AdminClient client, GroupBatch batch) {
+    List<GroupId> groups =
+        batch.getGroups().stream().filter(client.getConfig().getLayout()::hasGroup).toList();
+    for (GroupView view : client.observeGroups(groups)) {
+      if (view.getResponders().stream().allMatch(member -> member.report().history() == null)) {
+        throw new AdminException(
+            "no running member has data of group %s, and only %s can create it; run add-groups with the directory that has that file"
+                .formatted(view.group(), client.getConfig().getBootstrapFile(batch).getFileName()));
+      }
     }
   }
 

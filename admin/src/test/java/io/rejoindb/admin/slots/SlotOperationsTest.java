@@ -32,6 +32,7 @@ import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -277,6 +278,15 @@ class SlotOperationsTest {
 
     assertThatThrownBy(() -> GroupAdder.createGroups(grown.client, poller))
         .hasMessageContainingAll("group 1 was created before", "bootstrap-1.json");
+  }
+
+  @Test
+  void additionWithoutItsBootstrapFileReportsNoSuccess(@TempDir Path directory) throws IOException {
+    FakeCluster grown = createPendingAddition(directory);
+    Files.delete(grown.config.getBootstrapFile(grown.config.getLayout().getBatches().getLast()));
+
+    assertThatThrownBy(() -> GroupAdder.createGroups(grown.client, createPoller()))
+        .hasMessageContainingAll("group 1", "bootstrap-1.json");
   }
 
   /** Returns a cluster of one group, and of two added ones whose processes do not run. */

@@ -1,7 +1,7 @@
 package io.rejoindb.connection.command;
 
-import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.ArgumentPositions;
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.resp.Reply;
@@ -75,7 +75,13 @@ final class CommandCatalog {
             command.equals(CommandSpecs.WATCH) ? "fast" : command.isWrite() ? "write" : "readonly";
         if (command.hasMovableKeys() && command.hasFlag(CommandFlag.PUBLISHES)) {
           // With this flag, redis-py routes by the channel instead of asking for the keys.
-          addEntry(byName, command.getName(), command.getArity(), ArgumentPositions.NONE, flag, "pubsub");
+          addEntry(
+              byName,
+              command.getName(),
+              command.getArity(),
+              ArgumentPositions.NONE,
+              flag,
+              "pubsub");
         } else if (command.hasMovableKeys()) {
           addEntry(
               byName,

@@ -1,8 +1,8 @@
 package io.rejoindb.frontend.library;
 
-import io.rejoindb.commands.spec.CommandFlag;
 import static java.util.stream.Collectors.toSet;
 
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.request.Request;

@@ -127,8 +127,8 @@ public final class RowOverlay implements RowReader {
   }
 
   /**
-   * Adds the changes of the open entry of {@code other}. Its first transaction continues the current
-   * one, and the others stay apart.
+   * Adds the changes of the open entry of {@code other}. Its first transaction continues the
+   * current one, and the others stay apart.
    */
   public void addOpenChanges(RowOverlay other) {
     other.removeDiscardedRows();
