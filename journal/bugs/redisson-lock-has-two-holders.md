@@ -15,7 +15,8 @@
 | From 4.8 | It probes, and renews by slot. |
 
 **Fix.** `LockRenewalRequest` recognizes the three forms of that script by their text and the layout of their arguments, runs one script for each lock, and joins the replies. Only a script that would get `CROSSSLOT` is examined. The README starts a gateway with a namespace for queues and locks.
-A first guess was that every version with a probe is safe; the sources refuted it. Refusing `lock()` would have needed the same recognition of a script, and would have broken clients that hold one lock.
+The first version still failed with Redisson itself, which sends `EVALSHA` first: an unknown script now gets `NOSCRIPT` before `CROSSSLOT`.
+Another guess was that every version with a probe is safe; the sources refuted it. Refusing `lock()` would have needed the same recognition of a script, and would have broken clients that hold one lock.
 
 **Cost.** The gateway knows one library's scripts. The renewal is not atomic across locks, which it need not be. A Redisson whose keys are split in other scripts still gets `CROSSSLOT`, as an exception.
 

@@ -82,6 +82,11 @@ public final class ScriptSources {
     }
   }
 
+  /** Returns whether {@link #resolveScripts} has put {@code word} in place of an unknown digest. */
+  public static boolean isMissingSource(byte[] word) {
+    return Arrays.equals(word, MISSING_SOURCE);
+  }
+
   private void resolveNestedCommands(byte[][] words, int startIndex) {
     if (hasName(words, startIndex, "rj.once")) {
       int nestedIndex = startIndex + TransactionSyntax.TOKEN_INDEX + 1;

@@ -1,5 +1,7 @@
 package io.rejoindb.gateway.command;
 
+import io.rejoindb.commands.script.ScriptSources;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.client.CatalogCache;
@@ -64,6 +66,10 @@ public final class RequestPlanner {
       return isKeyless(command, slot) ? request.markBarrier() : request;
     }
     if (spec.getDistribution() == Distribution.SINGLE_SLOT) {
+      if (spec.hasFlag(CommandFlag.RUNS_SCRIPT) && ScriptSources.isMissingSource(words[1])) {
+        // The client then sends the source, by which a renewal is recognized.
+        throw new CommandException(ScriptSyntax.NO_SCRIPT_MESSAGE);
+      }
       ClientRequest renewal = LockRenewalRequest.tryCreate(spec, command.words());
       if (renewal == null) {
         throw createCrossSlotError();
