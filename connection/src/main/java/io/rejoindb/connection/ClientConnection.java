@@ -324,7 +324,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public void closeAfterPipeline(long idleNanos) {
     if (!isReceivingPipeline(idleNanos)) {
+      closeAfterSentWrites();
+    }
+  }
+
+  @Override
+  public void closeAfterSentWrites() {
+    if (!backend.finishSentWrites()
+        || gracefulClose.isStalled(loop.getNanos() - lastProgressNanos)) {
       closeWithErrors();
+    } else if (!session.isQuitting()) {
+      session.quit();
+      advance();
     }
   }
 

@@ -203,7 +203,7 @@ public final class ClientPort {
         if (awaitsPipelines) {
           connection.closeAfterPipeline(DRAIN_IDLE_NANOS);
         } else {
-          connection.closeWithErrors();
+          connection.closeAfterSentWrites();
         }
       });
     }

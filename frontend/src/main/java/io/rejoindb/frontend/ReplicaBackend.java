@@ -143,6 +143,11 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   }
 
   @Override
+  public boolean finishSentWrites() {
+    return relay.finishSentWrites();
+  }
+
+  @Override
   public void cancelRequests() {
     router.close();
     relay.cancelRequests();

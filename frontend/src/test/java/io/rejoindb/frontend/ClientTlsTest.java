@@ -1,25 +1,32 @@
 package io.rejoindb.frontend;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.rejoindb.config.TlsFiles;
+import io.rejoindb.connection.RespSocket;
 import io.rejoindb.connection.audit.AuditEvent;
 import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.transport.TestCertificates;
 import io.rejoindb.transport.TlsSecurity;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Collections;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientTlsTest extends FrontendTestBase {
   @Test
@@ -49,6 +56,30 @@ class ClientTlsTest extends FrontendTestBase {
       assertThat(client.receive()).isEqualTo(Integer.toString(value));
     }
     assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void closeNotifyWithoutAFinEndsABlockedCommand(String protocol) throws Exception {
+    SSLSocketFactory factory = (SSLSocketFactory) startTlsLeader();
+    RespSocket producer = server.connect(factory);
+    try (Socket plain =
+        new Socket(InetAddress.getLoopbackAddress(), producer.getServerPort()) {
+          @Override
+          public void shutdownOutput() {}
+        }) {
+      plain.setSoTimeout(30_000);
+      SSLSocket socket =
+          (SSLSocket) factory.createSocket(plain, "localhost", plain.getPort(), false);
+      socket.setEnabledProtocols(new String[] {protocol});
+      socket.getOutputStream().write("BLPOP b 0\r\n".getBytes(UTF_8));
+      await().until(() -> producer.call("INFO clients").contains("blocked_clients:1"));
+
+      socket.shutdownOutput();
+
+      plain.getInputStream().readAllBytes();
+    }
+    assertThat(producer.callAll("RPUSH b 1", "LLEN b")).containsExactly("1", "1");
   }
 
   @Test

@@ -11,11 +11,11 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 
 /**
- * Lets a TLS 1.2 client read its replies after it has shut down its output, as TLS 1.3 does.
+ * Ends the input at a client's {@code close_notify}, as a TCP FIN would, and keeps the output open.
+ * A client may send its FIN only after the server has closed.
  *
- * <p>The JDK's engine answers that version's {@code close_notify} by closing its own output. So an
- * alert after the handshake never reaches the engine, and ends the input as a TCP FIN would. The
- * alerts of TLS 1.3 have the record type of application data, and are not affected.
+ * <p>In TLS 1.2, the JDK's engine answers that alert by closing its own output, so an alert after
+ * the handshake never reaches it. The alerts of TLS 1.3 have the record type of application data.
  */
 final class HalfCloseSslHandler extends SslHandler {
   private static final int ALERT_RECORD_TYPE = 21;
@@ -42,12 +42,19 @@ final class HalfCloseSslHandler extends SslHandler {
     if (hasInputEnded) {
       input.skipBytes(input.readableBytes());
     } else if (startsWithAlert(input) && handshakeFuture().isSuccess()) {
-      hasInputEnded = true;
-      input.skipBytes(input.readableBytes());
-      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+      endInput(context, input);
     } else {
       super.decode(context, input, output);
+      if (engine().isInboundDone() && handshakeFuture().isSuccess()) {
+        endInput(context, input);
+      }
     }
+  }
+
+  private void endInput(ChannelHandlerContext context, ByteBuf input) {
+    hasInputEnded = true;
+    input.skipBytes(input.readableBytes());
+    context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
   }
 
   /** Requires the whole record, since input after a close resets the connection. */

@@ -53,6 +53,14 @@ public interface Backend {
     return true;
   }
 
+  /**
+   * Runs repeatedly at the deadline of a stop, and sends no further request to another process.
+   * Returns true while {@link #cancelRequests} would lose the reply to a write that was sent there.
+   */
+  default boolean finishSentWrites() {
+    return false;
+  }
+
   /** Returns whether requests wait for an event that is announced to all connections. */
   default boolean hasHeldRequests() {
     return false;

@@ -20,7 +20,12 @@ public interface ManagedConnection {
    */
   void closeIfIdleFor(long idleNanos);
 
-  /** Like {@link #closeWithErrors}, once no pipeline is arriving that a close would repeat. */
+  /**
+   * Like {@link #closeWithErrors}, once no reply to a write would be lost that its client takes.
+   */
+  void closeAfterSentWrites();
+
+  /** Like {@link #closeAfterSentWrites}, once no pipeline is arriving that a close would repeat. */
   void closeAfterPipeline(long idleNanos);
 
   /**

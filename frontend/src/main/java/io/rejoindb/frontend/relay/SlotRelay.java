@@ -141,6 +141,11 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
     }
   }
 
+  /** See {@link Sequencer#finishSentWrites}. */
+  public boolean finishSentWrites() {
+    return sequencer != null && sequencer.finishSentWrites();
+  }
+
   /** See {@link Sequencer#cancelRequests}. */
   public void cancelRequests() {
     if (sequencer != null) {

@@ -1,18 +1,18 @@
 package io.rejoindb.gateway.command;
 
-import io.rejoindb.commands.script.ScriptSources;
-import io.rejoindb.commands.spec.ScriptSyntax;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.client.CatalogCache;
 import io.rejoindb.commands.namespace.KeyedCommand;
 import io.rejoindb.commands.namespace.Namespace;
+import io.rejoindb.commands.script.ScriptSources;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Distribution;
 import io.rejoindb.commands.spec.Invocation;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.spec.TransactionSyntax;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;

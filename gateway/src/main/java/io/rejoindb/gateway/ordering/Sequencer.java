@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -53,6 +54,9 @@ public final class Sequencer {
    */
   public record Options(
       CommandOrder order, long maxHeldReplyBytes, long maxReplyBytes, long timeoutNanos) {}
+
+  /** How long a stop waits for a call beyond its deadline. It covers an election. */
+  private static final long FINISH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int INITIAL_CALL_LIMIT = 128;
   private static final int MAX_CALL_LIMIT = 1_024;
@@ -120,6 +124,7 @@ public final class Sequencer {
   private boolean isAdvanceScheduled;
   private boolean hasIndependentWrites;
   private boolean isCanceled;
+  private boolean isFinishing;
 
   public Sequencer(TaskLoop loop, Client client, Reservation replyReservation, Options options) {
     this.loop = loop;
@@ -177,6 +182,21 @@ public final class Sequencer {
       replyReservation.forceResize(heldReplyBytes);
       client.onProgress();
     }
+  }
+
+  /**
+   * Refuses the commands that are not sent. Returns whether {@link #cancelRequests} would lose the
+   * reply to a write that a group has given, or may be about to give.
+   */
+  public boolean finishSentWrites() {
+    isFinishing = true;
+    for (SlotQueue queue : queuesBySlot.values()) {
+      boolean isRecent = queue.call != null && loop.getNanos() - queue.sentNanos < FINISH_NANOS;
+      if (queue.hasSentWrite && (isRecent || queue.droppedCall != null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Answers all requests at once: with an error, unless their replies have arrived. */
@@ -319,8 +339,10 @@ public final class Sequencer {
 
   private boolean tryRefuseFirstCommand(SlotQueue queue) {
     SlotCommand command = queue.getFirst();
-    if (isCanceled || isStoppedWrite(command)) {
-      answerFirstCommand(queue, isCanceled ? CANCELED : STOPPED_WRITE);
+    if (isCanceled || isFinishing) {
+      answerFirstCommand(queue, CANCELED);
+    } else if (isStoppedWrite(command)) {
+      answerFirstCommand(queue, STOPPED_WRITE);
     } else if (queue.isFirstTooLarge()) {
       if (command.kind.isWrite) {
         stopWritesBehind(command);

@@ -195,6 +195,11 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   }
 
   @Override
+  public boolean finishSentWrites() {
+    return sequencer.finishSentWrites();
+  }
+
+  @Override
   public void cancelRequests() {
     sequencer.cancelRequests();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.commands.script.ScriptSources;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.spec.Invocation;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -130,6 +132,18 @@ class SequencerTest {
         .hasMessageStartingWith("CROSSSLOT");
     assertThatThrownBy(() -> planScript(source.replace("pexpire", "set"), arguments))
         .hasMessageStartingWith("CROSSSLOT");
+  }
+
+  @Test
+  void unknownScriptOnSeveralSlotsAsksForItsSource() {
+    byte[][] words =
+        Stream.of("EVALSHA", "0".repeat(40), "2", "a", "b")
+            .map(word -> word.getBytes(UTF_8))
+            .toArray(byte[][]::new);
+    new ScriptSources(0).resolveScripts(words);
+
+    assertThatThrownBy(() -> planner.planCommand(CommandSpecs.find(words[0]), words))
+        .hasMessageStartingWith("NOSCRIPT");
   }
 
   private ClientRequest planScript(String source, String arguments) {
@@ -259,6 +273,25 @@ class SequencerTest {
 
     assertThat(replies.getFirst()).isEqualTo(OverloadErrors.NO_REPLY_MEMORY);
     assertThat(replies.getLast()).matches(Failures::isUnknownOutcome);
+  }
+
+  @Test
+  void stopWaitsForTheReplyToASentWrite() {
+    Reply large = Reply.bulk(new byte[2 * MAX_HELD_BYTES]);
+    sendPipeline("GET a", "LPOP b");
+    sendPipeline("LPOP b");
+    answerCall("LPOP b", large);
+    environment.nanos += TimeUnit.MINUTES.toNanos(1);
+
+    assertThat(sequencer.finishSentWrites()).isTrue();
+    answerCall("GET a", ONE);
+    assertThat(sequencer.finishSentWrites()).isTrue();
+    answerCall("again LPOP b", large);
+
+    assertThat(sequencer.finishSentWrites()).isFalse();
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies).startsWith(ONE, large);
+    assertThat(replies.getLast().toString()).contains("NOTAPPLIED");
   }
 
   @Test

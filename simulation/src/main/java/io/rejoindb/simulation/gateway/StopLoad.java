@@ -8,6 +8,7 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.EventLoop;
 import io.rejoindb.simulation.kernel.SeededRandom;
 import io.rejoindb.simulation.kernel.Violation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,13 +64,46 @@ public final class StopLoad {
     if (!unfinishedCalls.isEmpty()) {
       throw new Violation("StopCutsNoCall", "the connection closed within " + unfinishedCalls);
     }
+    requireLength("jobs", jobCount - recordedCount);
+  }
+
+  /**
+   * Stops a gateway at once, beside a pipeline of pops that takes several calls. None may be lost.
+   */
+  public void checkStopAtDeadline() {
+    int elementCount = 12;
+    int elementBytes = (int) random.drawLogUniform(1_000, 60_000);
+    for (int count = 0; count < elementCount; count++) {
+      sendCommand(producer, _ -> {}, "RPUSH large " + "x".repeat(elementBytes));
+    }
+    waitForReplies(producer);
+    GatewayClient consumer = connectClient(stoppingGateway);
+    List<Reply> elements = new ArrayList<>();
+    for (int count = 0; count < elementCount; count++) {
+      consumer.addCommand(elements::add, "LPOP", "large");
+    }
+    consumer.flush();
+    var _ = loop.runUntil(() -> !elements.isEmpty(), GatewayLoad.REPLY_TIMEOUT);
+
+    var _ = stoppingGateway.stop(Duration.ZERO);
+    waitForReplies(consumer);
+    elements.removeIf(Reply.SimpleError.class::isInstance);
+    requireLength("large", elementCount - elements.size());
+  }
+
+  private void requireLength(String key, int expectedLength) {
     List<Reply> lengths = new ArrayList<>();
-    sendCommand(producer, lengths::add, "LLEN jobs");
-    if (!loop.runUntil(() -> !lengths.isEmpty(), GatewayLoad.REPLY_TIMEOUT)
-        || !lengths.getFirst().equals(Reply.integer(jobCount - recordedCount))) {
+    sendCommand(producer, lengths::add, "LLEN " + key);
+    waitForReplies(producer);
+    if (!lengths.equals(List.of(Reply.integer(expectedLength)))) {
       throw new Violation(
-          "StopLosesNoJob",
-          "of %d jobs, %d are recorded and %s queued".formatted(jobCount, recordedCount, lengths));
+          "StopLosesNoJob", key + " has the length " + lengths + " instead of " + expectedLength);
+    }
+  }
+
+  private void waitForReplies(GatewayClient client) {
+    if (!loop.runUntil(() -> client.getPendingCount() == 0, GatewayLoad.REPLY_TIMEOUT)) {
+      throw new Violation("GatewayAnswersEveryRequest", "a request has no reply");
     }
   }
 

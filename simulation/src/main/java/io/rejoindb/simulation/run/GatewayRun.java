@@ -88,6 +88,7 @@ final class GatewayRun {
     load.checkDeliveries();
     load.checkWaitOrder();
     new StopLoad(environment, network).checkStop();
+    new StopLoad(environment, network).checkStopAtDeadline();
     return Verdict.CONVERGED;
   }
 

@@ -34,6 +34,7 @@ class BlockingMutationTest extends SeededMutationTest {
           a stop lets attempts start ~ BlockingAttempts ~ isSuspended = true; ~ {} ~ StopLosesNoJob|StopEnds
           a stop cuts a blocked pipeline ~ CommandBlocker ~ current.followsWrite || ~ false || ~ StopCutsNoCall
           a stop cuts a transaction ~ Backend ~ return getTransaction().isActive(); ~ return false; ~ StopCutsNoCall
+          a deadline cancels sent writes ~ GatewayBackend ~ return sequencer.finishSentWrites(); ~ return false; ~ StopLosesNoJob
           a delivery leaves the cursor ~ stream.ReadCommands ~ group.setCursor(cursor); ~ {} ~ QueuesDeliverOnceInOrder
           """)
   void randomLoadExposesMutant(
