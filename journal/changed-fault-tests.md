@@ -663,3 +663,8 @@ That reader also found no harm in the events that `CoreDriver` defers, by readin
 
 Two independent scripts reject the fix. One needs a move to succeed while the source lacks the file, which is now refused. The other also requires a refusal before any contact, which is [impossible](bugs/outdated-group-changes-gives-two-owners.md).
 `OutdatedGroupChangesTest` replaces both, and has that requirement as an expected failure.
+
+## A kill of `changes` before its cursor is saved
+
+The independent test of a renamed hash requires three repeated lines as its set-up, which [no longer occur](bugs/repeated-feed-lines-corrupt-renamed-key.md).
+`CursorFileTest.killBeforeTheCursorIsSavedRepeatsAndLosesNoLine` replaces it. It kills the command when the output is provably ahead of the saved cursor, and requires every change exactly once and in order, which implies a correct mirror.

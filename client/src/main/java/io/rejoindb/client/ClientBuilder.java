@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Configures a {@link RejoinClient}. Only the seeds are required. */
 public final class ClientBuilder {
   private @Nullable Supplier<? extends Collection<String>> seedSupplier;
-  private byte @Nullable [][] authRequest;
+  private @Nullable Supplier<byte[][]> authRequest;
   private @Nullable Supplier<SslContext> sslContext;
   private @Nullable String clusterId;
   private List<Watermark> watermarks = List.of();
@@ -46,7 +46,17 @@ public final class ClientBuilder {
 
   /** Sets the credential for {@code AUTH}. */
   public ClientBuilder credential(String user, String password) {
-    this.authRequest = Arguments.encodeAll("AUTH", user, password);
+    byte[][] request = Arguments.encodeAll("AUTH", user, password);
+    this.authRequest = () -> request;
+    return this;
+  }
+
+  /**
+   * Like {@link #credential(String, String)}. Each new connection asks {@code passwordSupplier}, on
+   * an I/O thread, and fails if that throws.
+   */
+  public ClientBuilder credential(String user, Supplier<String> passwordSupplier) {
+    this.authRequest = () -> Arguments.encodeAll("AUTH", user, passwordSupplier.get());
     return this;
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClientSettings(
     Supplier<? extends Collection<String>> seedSupplier,
-    byte @Nullable [][] authRequest,
+    @Nullable Supplier<byte[][]> authRequest,
     @Nullable Supplier<SslContext> sslContext,
     Duration timeout,
     int maxQueuedCalls,
@@ -28,7 +28,7 @@ record ClientSettings(
 
   ClientSettings(
       Supplier<? extends Collection<String>> seedSupplier,
-      byte @Nullable [][] authRequest,
+      @Nullable Supplier<byte[][]> authRequest,
       @Nullable Supplier<SslContext> sslContext,
       Duration timeout,
       int maxQueuedCalls) {

@@ -138,8 +138,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (sslContext != null) {
       connected.pipeline().addFirst(createSslHandler(sslContext.get(), connected));
     }
+    Supplier<byte[][]> authSupplier = context.settings().authRequest();
+    byte[][] authRequest = authSupplier == null ? null : authSupplier.get();
     ByteBuf batch = connected.alloc().ioBuffer();
-    byte[][] authRequest = context.settings().authRequest();
     if (authRequest != null) {
       encodeRequest(Request.createInternal(authRequest, this::onHandshakeReply), batch);
     }

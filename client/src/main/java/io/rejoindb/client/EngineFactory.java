@@ -42,7 +42,7 @@ public final class EngineFactory implements AutoCloseable {
             settings.seedSupplier(),
             password == null
                 ? settings.authRequest()
-                : new Arguments("AUTH", user).add(password).toArray(),
+                : () -> new Arguments("AUTH", user).add(password).toArray(),
             settings.sslContext(),
             settings.timeout(),
             /* maxQueuedCalls= */ Integer.MAX_VALUE,

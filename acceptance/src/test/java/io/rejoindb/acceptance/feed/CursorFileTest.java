@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +88,42 @@ class CursorFileTest {
 
     assertThat(Cli.assertSucceeds(arguments.toArray())).isEqualTo("undelivered line\n");
     assertThat(cursorFile).content().hasLineCount(1);
+  }
+
+  /** A rename of a large hash is a patch, which would build on a later value if it repeated. */
+  @Test
+  void killBeforeTheCursorIsSavedRepeatsAndLosesNoLine() throws Exception {
+    LocalCluster cluster =
+        clusters.start(clusters.create(new ClusterLayout("orders", 1, 3, 0), 0, Map.of()));
+    RejoinClient client = clusters.connect(cluster);
+    Path cursorFile = clusters.createDirectory().resolve("cursor");
+    Path output = cursorFile.resolveSibling("output");
+    String configOption = "--config=" + cluster.getConfig().getFile();
+    String cursorOption = "--cursor-file=" + cursorFile;
+    Process changes = startCommand(List.of("changes", configOption, cursorOption), output);
+    Conditions.waitUntil("the first cursor", () -> Files.exists(cursorFile));
+    int writeCount = 0;
+    for (boolean isUnsaved = false; !isUnsaved; ) {
+      client.execute(Commands.set("a", "value-" + ++writeCount));
+      String lastValue = "\"value-" + writeCount + "\"";
+      Conditions.waitUntil(lastValue, () -> TextFiles.readText(output).contains(lastValue));
+      Signal.STOP.sendTo(changes);
+      try (ChangeFeed feed = client.resumeFeed(TextFiles.readText(cursorFile).strip())) {
+        isUnsaved = !feed.poll(Duration.ofMillis(300)).isEmpty();
+      }
+      if (!isUnsaved) {
+        Signal.CONTINUE.sendTo(changes);
+      }
+    }
+    changes.destroyForcibly().waitFor();
+    client.execute(Commands.set("a", "value-" + ++writeCount));
+
+    List<String> arguments = List.of("changes", configOption, cursorOption, "--until-current");
+    assertThat(startCommand(arguments, output).waitFor()).isZero();
+
+    assertThat(Files.readAllLines(output))
+        .map(line -> line.replaceAll(".*\"value-(\\d+)\".*", "$1"))
+        .isEqualTo(IntStream.rangeClosed(1, writeCount).mapToObj(Integer::toString).toList());
   }
 
   private Process startCommand(List<String> arguments, Path output) throws Exception {

@@ -55,6 +55,12 @@ class SecurityChangesTest {
   @Test
   void passwordRotatesWithoutARestart() throws Exception {
     String oldPassword = cluster.getConfig().getSecrets().readPassword(AccessRole.APPLICATION);
+    RejoinClient toolClient =
+        clusters.closeLater(
+            ClusterClients.createBuilder(cluster.getConfig(), null)
+                .timeout(LocalCluster.TIMEOUT)
+                .build());
+    toolClient.execute(Commands.set("rotated", "no"));
     Map<MemberName, Long> reloadCounts = countReloads();
     runManualCommands("Rotate a password");
     waitForReloads(reloadCounts);
@@ -62,9 +68,14 @@ class SecurityChangesTest {
     assertThat(isAccepted(oldPassword)).isTrue();
     assertThat(isAccepted(newPassword)).isTrue();
 
+    TextFiles.replaceFile(
+        cluster.getConfig().getSecrets().getPasswordFile(AccessRole.APPLICATION),
+        newPassword,
+        TextFiles.OWNER_ONLY);
     String hashes = Files.readString(directory.resolve("secrets/password-hashes"));
     replaceSecretFile("password-hashes", hashes.replaceFirst("application .*", ""));
     assertThat(isAccepted(oldPassword)).isFalse();
+    assertThat(toolClient.execute(Commands.exists("rotated"))).isTrue();
     assertThat(isAccepted(newPassword)).isTrue();
   }
 

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rejoindb.backup.export.ChangeJson;
 import io.rejoindb.client.FeedTransaction;
 import io.rejoindb.config.ConfigException;
-import io.rejoindb.config.TextFiles;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -22,16 +22,23 @@ import org.jspecify.annotations.Nullable;
  * of a pipe, socket or terminal has handled a line, so that reader saves the printed cursor itself.
  */
 final class ChangeOutput {
-  private final FileDescriptor descriptor;
+  /** Each batch costs a sync of the journal. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
   private final OutputStream output;
   private final boolean printsCursors;
-  private final @Nullable Path savedCursorFile;
+  private final @Nullable OutputJournal journal;
+  private final ByteArrayOutputStream batch = new ByteArrayOutputStream();
+
+  /** False after a failed write, which only the next run can repair, and after closing. */
+  private boolean isWritable = true;
+
   private long changeCount;
   private String lastCursor = "";
   private String savedCursor = "";
 
   /**
-   * Opens the output.
+   * Opens the output, and completes that of a killed run, which advances {@code cursorFile}.
    *
    * @param path names the file that {@code descriptor} has open
    * @throws ConfigException if {@code cursorFile} would advance past lines that cannot be synced
@@ -39,9 +46,8 @@ final class ChangeOutput {
   ChangeOutput(
       FileDescriptor descriptor, Path path, boolean printsCursors, @Nullable Path cursorFile)
       throws IOException {
-    this.descriptor = descriptor;
     this.printsCursors = printsCursors;
-    savedCursorFile = printsCursors ? null : cursorFile;
+    Path savedCursorFile = printsCursors ? null : cursorFile;
     boolean isRegularFile = Files.isRegularFile(path);
     if (savedCursorFile != null && !isRegularFile) {
       throw new ConfigException(
@@ -50,14 +56,27 @@ final class ChangeOutput {
               + " --print-cursor and let the consumer save the cursor");
     }
     // Unlike System.out, this reports a closed pipe.
-    output = new BufferedOutputStream(new FileOutputStream(descriptor));
+    FileOutputStream stream = new FileOutputStream(descriptor);
+    journal =
+        savedCursorFile == null
+            ? null
+            : new OutputJournal(savedCursorFile, stream.getChannel(), path);
     if (isRegularFile && Files.isReadable(path) && endsWithinLine(path)) {
-      output.write('\n');
+      stream.write('\n');
     }
+    output = journal == null ? new BufferedOutputStream(stream) : batch;
   }
 
-  /** Writes {@code transactions}, after which the feed is at {@code cursor}. */
-  void writeChanges(List<FeedTransaction> transactions, String cursor) throws IOException {
+  /**
+   * Writes {@code transactions}, after which the feed is at {@code cursor}. With a journal, they
+   * wait for a full batch, a call without transactions, or {@link #saveCursor}.
+   */
+  synchronized void writeChanges(List<FeedTransaction> transactions, String cursor)
+      throws IOException {
+    if (!isWritable) {
+      return;
+    }
+    isWritable = false;
     for (FeedTransaction transaction : transactions) {
       for (int index = 0; index < transaction.changes().size(); index++) {
         writeChangeLine(ChangeJson.encodeLine(transaction, index).toString());
@@ -68,20 +87,51 @@ final class ChangeOutput {
     }
     lastCursor = cursor;
     output.flush();
+    if (transactions.isEmpty() || batch.size() >= MAX_BATCH_BYTES) {
+      appendBatch();
+    }
+    isWritable = true;
   }
 
   /** Writes {@code line} before the cursor of the next {@link #writeChanges}, which flushes it. */
-  void writeChangeLine(String line) throws IOException {
+  synchronized void writeChangeLine(String line) throws IOException {
     writeLine(line);
     changeCount++;
   }
 
+  synchronized boolean hasWaitingLines() {
+    return batch.size() > 0;
+  }
+
   /** Syncs the output, and then saves its cursor, unless the consumer does that. */
-  void saveCursor() throws IOException {
-    if (savedCursorFile != null && !lastCursor.equals(savedCursor)) {
-      descriptor.sync();
-      TextFiles.replaceFile(savedCursorFile, lastCursor + "\n", TextFiles.OWNER_ONLY);
+  synchronized void saveCursor() throws IOException {
+    if (journal != null && isWritable && !lastCursor.equals(savedCursor)) {
+      isWritable = false;
+      appendBatch();
+      journal.saveCursor(lastCursor);
       savedCursor = lastCursor;
+      isWritable = true;
+    }
+  }
+
+  /** Saves the cursor, so that the output may be moved before the next run, and writes no more. */
+  void close() throws IOException {
+    // Without a journal, the writing thread may be blocked on a pipe.
+    if (journal != null) {
+      synchronized (this) {
+        saveCursor();
+        if (isWritable) {
+          isWritable = false;
+          journal.deleteJournal();
+        }
+      }
+    }
+  }
+
+  private void appendBatch() throws IOException {
+    if (journal != null && batch.size() > 0) {
+      journal.appendLines(batch.toByteArray(), lastCursor);
+      batch.reset();
     }
   }
 

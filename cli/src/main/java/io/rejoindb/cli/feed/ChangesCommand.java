@@ -11,17 +11,14 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.TextFiles;
-import io.rejoindb.config.TlsFiles;
 import io.rejoindb.testbed.load.ClusterClients;
 import java.io.FileDescriptor;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,7 +55,7 @@ public final class ChangesCommand implements Callable<Integer> {
       names = "--cursor-file",
       paramLabel = "FILE",
       description =
-          "Resume from this file if it exists. If the output is a regular file, save in it how far that is synced; any other output needs --print-cursor. After a kill, the last lines may repeat.")
+          "Resume from this file if it exists. If the output is a regular file, save in it how far that is synced; any other output needs --print-cursor.")
   @Nullable Path cursorFile;
 
   @Option(
@@ -72,50 +69,34 @@ public final class ChangesCommand implements Callable<Integer> {
           "Print the cursor after the changes, for the consumer to save. The cursor file is then only read.")
   boolean printsCursor;
 
-  private List<String> credentialTexts;
-  private RejoinClient client;
-  private ChangeFeed feed;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = configOption.loadConfig();
     ChangeOutput output =
         new ChangeOutput(FileDescriptor.out, Path.of("/dev/stdout"), printsCursor, cursorFile);
-    client = createClient(config);
-    try {
-      feed = openFeed(client, output);
-      printChanges(config, output);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAtExit(output), "save-cursor"));
+    try (RejoinClient client =
+        ClusterClients.createBuilder(config, addressFile, selectRole(config)).build()) {
+      printChanges(openFeed(client, output), output);
       return 0;
     } catch (RejoinException failure) {
       printFailure(failure);
       return 1;
-    } finally {
-      client.close();
     }
   }
 
-  private RejoinClient createClient(ClusterConfig config) {
-    List<String> texts = readCredentialTexts(config);
-    RejoinClient created =
-        ClusterClients.createBuilder(config, addressFile, selectRole(config)).build();
-    credentialTexts = texts;
-    return created;
+  private void closeAtExit(ChangeOutput output) {
+    try {
+      output.close();
+    } catch (IOException failure) {
+      printFailure(failure);
+    }
   }
 
   private static AccessRole selectRole(ClusterConfig config) {
     return Files.exists(config.getSecrets().getPasswordFile(AccessRole.READ_ONLY))
         ? AccessRole.READ_ONLY
         : AccessRole.APPLICATION;
-  }
-
-  /** Returns the contents of the password file and the CA file, as far as they exist. */
-  private static List<String> readCredentialTexts(ClusterConfig config) {
-    return Stream.concat(
-            Stream.of(config.getSecrets().getPasswordFile(selectRole(config))),
-            config.findTlsFiles().map(TlsFiles::caFile).stream())
-        .filter(Files::exists)
-        .map(TextFiles::readText)
-        .toList();
   }
 
   private ChangeFeed openFeed(RejoinClient client, ChangeOutput output)
@@ -136,7 +117,7 @@ public final class ChangesCommand implements Callable<Integer> {
     }
   }
 
-  private void printChanges(ClusterConfig config, ChangeOutput output)
+  private void printChanges(ChangeFeed feed, ChangeOutput output)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     output.writeChanges(List.of(), feed.getCursor());
@@ -145,41 +126,27 @@ public final class ChangesCommand implements Callable<Integer> {
         output.saveCursor();
         saveNanos = System.nanoTime() + SAVE_INTERVAL.toNanos();
       }
-      List<FeedTransaction> transactions = pollFeed(config);
+      List<FeedTransaction> transactions =
+          pollFeed(feed, output.hasWaitingLines() ? Duration.ZERO : SAVE_INTERVAL);
       output.writeChanges(transactions, feed.getCursor());
     }
-    output.saveCursor();
+    output.close();
   }
 
-  private List<FeedTransaction> pollFeed(ClusterConfig config) throws InterruptedException {
+  private List<FeedTransaction> pollFeed(ChangeFeed feed, Duration timeout)
+      throws InterruptedException {
     try {
-      return feed.poll(SAVE_INTERVAL);
+      return feed.poll(timeout);
     } catch (NotAppliedException failure) {
       if (exitsWhenCurrent || failure instanceof ErrorReplyException) {
         throw failure;
       }
       printFailure(failure);
-      try {
-        if (!credentialTexts.equals(readCredentialTexts(config))) {
-          replaceClient(config);
-        }
-      } catch (ConfigException | UncheckedIOException invalid) {
-        // The file may be half written. The next timeout reads it again.
-        spec.commandLine().getErr().println("rejoindb: " + invalid.getMessage());
-      }
       return List.of();
     }
   }
 
-  /** Takes a rotated password or CA file, but forgets the addresses that were learned. */
-  private void replaceClient(ClusterConfig config) {
-    RejoinClient previous = client;
-    client = createClient(config);
-    feed = client.resumeFeed(feed.getCursor());
-    previous.close();
-  }
-
-  private void printFailure(RejoinException failure) {
+  private void printFailure(Exception failure) {
     spec.commandLine().getErr().println("rejoindb: " + failure.getMessage());
   }
 }

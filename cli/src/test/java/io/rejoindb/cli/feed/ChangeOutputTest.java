@@ -12,9 +12,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeOutputTest {
   private static final List<FeedTransaction> DELETION =
@@ -91,6 +94,76 @@ class ChangeOutputTest {
         .satisfiesExactly(
             line -> assertThat(line).isEqualTo("{\"kind"),
             line -> assertThat(line).startsWith("{\"kind\":\"delete\""));
+  }
+
+  /** A negative count also cuts the journal, since the output follows only a synced batch. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 10, Integer.MAX_VALUE})
+  void nextRunCompletesTheLinesOfAKilledOne(int writtenBytes, @TempDir Path directory)
+      throws IOException {
+    Path path = directory.resolve("changes");
+    Path cursorFile = directory.resolve("cursor");
+    writeUntilKill(path, cursorFile);
+    String content = Files.readString(path);
+    int lineLength = content.length() / 2;
+    Files.writeString(
+        path, content.substring(0, lineLength + Math.clamp(writtenBytes, 0, lineLength)));
+    if (writtenBytes < 0) {
+      try (RandomAccessFile journal = new RandomAccessFile(cursorFile + ".pending", "rw")) {
+        journal.setLength(journal.length() - 1);
+      }
+    }
+
+    openOutput(path, cursorFile);
+
+    assertThat(Files.readString(path))
+        .isEqualTo(writtenBytes < 0 ? content.substring(0, lineLength) : content);
+    assertThat(cursorFile).hasContent(writtenBytes < 0 ? "first" : "second");
+  }
+
+  @Test
+  void nextRunCompletesAnotherOutputButRefusesAMovedOne(@TempDir Path directory)
+      throws IOException {
+    Path path = directory.resolve("changes");
+    Path cursorFile = directory.resolve("cursor");
+    writeUntilKill(path, cursorFile);
+    Path moved = Files.move(path, directory.resolve("moved"));
+
+    assertThatThrownBy(() -> openOutput(path, cursorFile)).hasMessageContaining("cursor.pending");
+    Files.move(moved, path, StandardCopyOption.REPLACE_EXISTING);
+    openOutput(directory.resolve("next"), cursorFile);
+
+    assertThat(path).content().hasLineCount(2);
+    assertThat(directory.resolve("next")).isEmptyFile();
+    assertThat(cursorFile).hasContent("second");
+  }
+
+  @Test
+  void replacedCursorFileOutdatesTheJournal(@TempDir Path directory) throws IOException {
+    Path cursorFile = directory.resolve("cursor");
+    writeUntilKill(directory.resolve("changes"), cursorFile);
+    Files.writeString(cursorFile, "earlier");
+
+    openOutput(directory.resolve("changes"), cursorFile);
+
+    assertThat(cursorFile).hasContent("earlier");
+  }
+
+  /** Writes two lines, and saves only the first one's cursor. */
+  private static void writeUntilKill(Path path, Path cursorFile) throws IOException {
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+      ChangeOutput output = new ChangeOutput(file.getFD(), path, false, cursorFile);
+      output.writeChanges(DELETION, "first");
+      output.saveCursor();
+      output.writeChanges(DELETION, "second");
+      output.writeChanges(List.of(), "second");
+    }
+  }
+
+  private static void openOutput(Path path, Path cursorFile) throws IOException {
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+      new ChangeOutput(file.getFD(), path, false, cursorFile).close();
+    }
   }
 
   private static String formatCursorLine(String cursor, int changeCount) {

@@ -1,0 +1,15 @@
+# After a kill of `changes`, the repeated lines gave a renamed key another key's value
+
+**Found by** an independent test of the gateway and the feed.
+
+**How it showed.** A hash of 2,000 fields was renamed, and its old key written again. After a kill and a restart on the same file, the mirror's renamed hash had the one new field.
+
+**Cause.** The lines since the saved cursor repeated, and a rename's patch builds on the old key's current value.
+
+**Fix.** `OutputJournal` syncs each batch, with its offset and cursor, before it appends it. The next run appends whatever the output lacks, and continues from that cursor. SIGTERM saves the cursor.
+
+Truncating the output to a saved length was rejected: `tail -f` then reads the whole file again. Skipping the known transactions of a repeated read cannot complete a partial one, since the groups interleave differently each time.
+
+**Cost.** Lines are written twice, with one more sync for each batch. After SIGKILL, a run refuses an output that was moved or changed.
+
+**Test.** `ChangeOutputTest`, and `CursorFileTest.killBeforeTheCursorIsSavedRepeatsAndLosesNoLine`.
