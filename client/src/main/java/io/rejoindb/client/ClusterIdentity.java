@@ -110,6 +110,7 @@ final class ClusterIdentity {
             "watermark-push");
     if (settings.isProxy()) {
       capabilities.add("multiplexed");
+      capabilities.add("wait-key-indexes");
     }
     return settings.version() == RespVersion.RESP2
         ? List.of(createSessionRequest(groupId), capabilities.toArray())

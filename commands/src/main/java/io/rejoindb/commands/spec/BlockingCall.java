@@ -1,5 +1,7 @@
 package io.rejoindb.commands.spec;
 
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.commands.syntax.Arguments;
@@ -19,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 public record BlockingCall(CommandSpec spec, byte[][] words, long timeoutMillis) {
   /** The kind of the push message that asks a router to repeat an {@code RJ.WAIT}. */
   public static final String WAKE_MESSAGE = "wake";
+
+  // The first field of the reply to RJ.WAIT.
+  public static final Reply NOT_READY = Reply.integer(0);
+  public static final Reply READY = Reply.integer(1);
+
+  /** The command has an element, but would first take one that is due to an earlier waiter. */
+  public static final Reply DEFERRED = Reply.integer(2);
 
   private static final double MAX_TIMEOUT_MILLIS = 9e18;
   private static final int WAIT_WORD_COUNT = 3;
@@ -114,6 +123,28 @@ public record BlockingCall(CommandSpec spec, byte[][] words, long timeoutMillis)
             .getWordsFrom(StreamReadSyntax.parse(getArguments()).getIdIndex(0))
             .stream()
             .anyMatch(id -> id.length == 1 && id[0] == '$');
+  }
+
+  /** Returns the words of this call with only the awaited keys at {@code keyIndexes}. */
+  public byte[][] selectKeys(List<Integer> keyIndexes) {
+    int keyCount = listAwaitedKeys().size();
+    int firstKeyIndex =
+        spec.hasMovableKeys()
+            ? StreamReadSyntax.parse(getArguments()).firstKeyIndex()
+            : spec.getKeyPositions().first();
+    List<byte[]> selected = new ArrayList<>(List.of(words).subList(0, firstKeyIndex));
+    if (!spec.hasMovableKeys() && spec.getKeyPositions().countIndex() > 0) {
+      selected.set(firstKeyIndex - 1, Integer.toString(keyIndexes.size()).getBytes(ISO_8859_1));
+    }
+    // The ids of streams are a second list.
+    int endIndex = spec.hasMovableKeys() ? words.length : firstKeyIndex + keyCount;
+    for (int listIndex = firstKeyIndex; listIndex < endIndex; listIndex += keyCount) {
+      for (int keyIndex : keyIndexes) {
+        selected.add(words[listIndex + keyIndex]);
+      }
+    }
+    selected.addAll(List.of(words).subList(endIndex, words.length));
+    return selected.toArray(byte[][]::new);
   }
 
   /** Returns this call with {@code lastWords} in place of as many of its last words. */

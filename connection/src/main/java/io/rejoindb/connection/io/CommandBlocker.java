@@ -35,7 +35,7 @@ public final class CommandBlocker {
   /** Renews the registration, and finds what a lost wake-up has missed. */
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Follows a check that has failed, and so may have registered nothing. */
+  /** Follows a check that has failed, and so may have registered nothing, or was deferred. */
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final Reply CLOSING_ERROR = Reply.error("NOTAPPLIED the connection is closing");
@@ -154,6 +154,10 @@ public final class CommandBlocker {
     private final boolean followsWrite = burst.hasPipelineWrite();
     private final Waiter waiter;
     private BlockingCall call;
+
+    /** The keys of the next attempt, if other waiters go first for the rest. */
+    private @Nullable List<Integer> keyIndexes;
+
     private CommandId commandId = CommandId.UNKNOWN;
 
     /** The step in flight, or else the next one. */
@@ -214,6 +218,7 @@ public final class CommandBlocker {
      * Returns whether an attempt is due. After an error, it gets the one that suits the command.
      */
     private boolean processCheck(Reply reply) {
+      keyIndexes = null;
       if (!(reply instanceof Reply.Array(List<Reply> fields))) {
         nextCheckNanos = loop.getNanos() + RETRY_INTERVAL_NANOS;
         return true;
@@ -226,12 +231,17 @@ public final class CommandBlocker {
           .sessions()
           .addBlockedSession(
               connection.getSession(), error -> runOnLoop(() -> unblockingReply = error));
-      return fields.getFirst().equals(Reply.integer(1));
+      if (fields.getFirst() instanceof Reply.Array(List<Reply> indexes)) {
+        keyIndexes = indexes.stream().map(index -> (int) ((Reply.Int) index).value()).toList();
+      } else if (fields.getFirst().equals(BlockingCall.DEFERRED)) {
+        nextCheckNanos = loop.getNanos() + RETRY_INTERVAL_NANOS;
+      }
+      return keyIndexes != null || fields.getFirst().equals(BlockingCall.READY);
     }
 
     boolean startDueStep() {
       if (step == Step.ATTEMPT && attempts.tryStartAttempt()) {
-        startStep(backend.interpretCommand(call.words()));
+        startStep(backend.interpretCommand(keyIndexes == null ? call.words() : call.selectKeys(keyIndexes)));
         return true;
       }
       if (attempts.isSuspended()) {

@@ -159,7 +159,7 @@ public final class CommandInterpreter {
               : local.findAccessError(call.spec().getRequiredRole(), call.spec().getName());
       return error != null
           ? local.rejectCommand(error)
-          : waits.interpretWait(arguments, slot, call);
+          : waits.interpretWait(arguments, slot, call, client.acceptsKeyIndexes());
     } catch (CommandException invalid) {
       return local.rejectCommand(invalid.toReply());
     }

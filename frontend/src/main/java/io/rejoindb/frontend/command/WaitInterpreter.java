@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.command;
 
+import java.util.List;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.syntax.CommandException;
@@ -37,7 +38,7 @@ final class WaitInterpreter {
    * Executes {@code RJ.WAIT}, or throws a {@link CommandException}. A null {@code call} removes the
    * waiter.
    */
-  Exchange interpretWait(byte[][] words, int slot, @Nullable BlockingCall call) {
+  Exchange interpretWait(byte[][] words, int slot, @Nullable BlockingCall call, boolean acceptsKeyIndexes) {
     if (words[2].length > MAX_ID_BYTES) {
       throw new CommandException("ERR the id of a waiter exceeds " + MAX_ID_BYTES + " bytes");
     }
@@ -48,15 +49,25 @@ final class WaitInterpreter {
     }
     PushMessage message =
         PushMessage.ofRouterMessage(Reply.bulk(BlockingCall.WAKE_MESSAGE), Reply.bulk(words[2]));
-    return registerWaiter(id, slot, call, () -> connection.push(message));
+    return registerWaiter(id, slot, call, acceptsKeyIndexes, () -> connection.push(message));
   }
 
   private Exchange registerWaiter(
-      Object id, int slot, BlockingCall call, WaitQueues.Listener listener) {
+      Object id, int slot, BlockingCall call, boolean acceptsKeyIndexes, WaitQueues.Listener listener) {
     BitSet eligibleKeys =
         queues.registerWaiter(id, call, listener, connection.getLoop().getNanos());
-    return new RecordExchange(
-        Request.ofWait(call.listAwaitedKeys().getFirst(), slot, call, eligibleKeys));
+    List<byte[]> keys = call.listAwaitedKeys();
+    Request check = Request.ofWait(keys.getFirst(), slot, call, eligibleKeys);
+    return acceptsKeyIndexes && eligibleKeys.cardinality() < keys.size()
+        ? new RecordExchange(check, (reply, _) -> addKeyIndexes(reply, eligibleKeys))
+        : new RecordExchange(check);
+  }
+
+  /** The other keys may get an element for an earlier waiter before the attempt runs. */
+  private static Reply addKeyIndexes(Reply reply, BitSet eligibleKeys) {
+    return reply.equals(Reply.array(BlockingCall.READY))
+        ? Reply.array(Reply.array(eligibleKeys.stream().<Reply>mapToObj(Reply::integer).toList()))
+        : reply;
   }
 
   private final class LocalWaiter implements Waiter {
@@ -76,6 +87,7 @@ final class WaitInterpreter {
           this,
           slot,
           call,
+          /* acceptsKeyIndexes= */ true,
           () -> {
             onWake.run();
             return true;

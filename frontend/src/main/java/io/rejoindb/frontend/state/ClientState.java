@@ -47,6 +47,7 @@ public final class ClientState
   private @Nullable WatermarkPusher watermarkPusher;
   private boolean followsStandby;
   private boolean acceptsFeedProgress;
+  private boolean acceptsKeyIndexes;
   private boolean hasForwardedRequest;
   private boolean isReadingMessages;
 
@@ -119,6 +120,7 @@ public final class ClientState
       sequence.setShared();
     }
     acceptsFeedProgress |= capabilities.contains("feed-progress");
+    acceptsKeyIndexes |= capabilities.contains("wait-key-indexes");
   }
 
   /**
@@ -245,6 +247,10 @@ public final class ClientState
 
   public void markFollowingStandby() {
     followsStandby = true;
+  }
+
+  public boolean acceptsKeyIndexes() {
+    return acceptsKeyIndexes;
   }
 
   public boolean acceptsFeedProgress() {

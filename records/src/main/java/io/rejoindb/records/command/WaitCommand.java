@@ -1,5 +1,7 @@
 package io.rejoindb.records.command;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
@@ -47,14 +49,25 @@ public final class WaitCommand {
       ValueType type =
           call.spec().getGroup().equals("list") ? ListType.INSTANCE : SortedSetType.INSTANCE;
       List<byte[]> keys = call.listAwaitedKeys();
+      IntPredicate hasElement = index -> type.isTypeOf(keyspace.findRecord(keys.get(index)));
+      int readyIndex = eligibleKeys.stream().filter(hasElement).findFirst().orElse(-1);
+      // A pop takes from the first key that has an element.
       return Reply.array(
-          Replies.ofBoolean(
-              eligibleKeys.stream()
-                  .anyMatch(index -> type.isTypeOf(keyspace.findRecord(keys.get(index))))));
+          readyIndex < 0 ? BlockingCall.NOT_READY : checkPrecedence(readyIndex, hasElement, eligibleKeys));
     }
     StreamWaits streams = new StreamWaits(keyspace, call.getArguments());
     List<Reply> fields = new ArrayList<>(call.hasRelativeIds() ? streams.resolveIds() : List.of());
-    fields.addFirst(Replies.ofBoolean(eligibleKeys.stream().anyMatch(streams::isReady)));
+    fields.addFirst(
+        eligibleKeys.stream().anyMatch(streams::isReady)
+            ? checkPrecedence(call.listAwaitedKeys().size(), streams::isReady, eligibleKeys)
+            : BlockingCall.NOT_READY);
     return Reply.array(fields);
+  }
+
+  /** Returns the state of a command that is ready, and takes from its first {@code keyCount} keys. */
+  private static Reply checkPrecedence(int keyCount, IntPredicate hasElement, BitSet eligibleKeys) {
+    return IntStream.range(0, keyCount).anyMatch(index -> !eligibleKeys.get(index) && hasElement.test(index))
+        ? BlockingCall.DEFERRED
+        : BlockingCall.READY;
   }
 }

@@ -116,6 +116,35 @@ public final class BlockingLoad {
     gateways.forEach(SimulatedGateway::requireReleasedResources);
   }
 
+  /**
+   * Blocks one client on a key, and a later one on that and a second key. After pushes to both, the
+   * first client must get its key's first element, and the later one the next.
+   */
+  public void checkWaitersOnTwoKeys() {
+    List<Integer> firstNumbers = new ArrayList<>();
+    List<Integer> laterNumbers = new ArrayList<>();
+    sendCommand(connectClient(), reply -> firstNumbers.add(QueueKind.parseNumber(reply)), "BLPOP", "{b}high", "0");
+    loop.runFor(SECOND);
+    sendCommand(connectClient(), reply -> laterNumbers.add(QueueKind.parseNumber(reply)), "BLPOP", "{b}high", "{b}low", "0");
+    loop.runFor(SECOND);
+    GatewayClient producer = connectClient();
+    boolean isAtomic = random.nextBoolean();
+    if (isAtomic) {
+      for (String command : List.of("MULTI", "RPUSH {b}low 3", "RPUSH {b}high 1 2", "EXEC")) {
+        sendCommand(producer, _ -> {}, command.split(" ", -1));
+      }
+    } else {
+      sendCommand(producer, _ -> sendCommand(producer, _ -> {}, "RPUSH", "{b}high", "1"), "RPUSH", "{b}low", "2");
+    }
+    if (!loop.runUntil(() -> firstNumbers.size() + laterNumbers.size() == 2, 30 * SECOND)
+        || !firstNumbers.equals(List.of(1))
+        || !laterNumbers.equals(List.of(2))) {
+      throw new Violation(
+          "WaitersAreServedInOrder", "the waiters on two keys got " + firstNumbers + laterNumbers);
+    }
+    clients.forEach(GatewayClient::close);
+  }
+
   private void schedulePush() {
     loop.schedule(
         random.drawExponential(meanInterval),

@@ -87,6 +87,7 @@ final class GatewayRun {
     runFaults(load::start, load::stopProducers);
     load.checkDeliveries();
     load.checkWaitOrder();
+    load.checkWaitersOnTwoKeys();
     new StopLoad(environment, network).checkStop();
     new StopLoad(environment, network).checkStopAtDeadline();
     return Verdict.CONVERGED;

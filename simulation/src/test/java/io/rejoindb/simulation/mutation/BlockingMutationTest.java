@@ -35,6 +35,8 @@ class BlockingMutationTest extends SeededMutationTest {
           a stop cuts a blocked pipeline ~ CommandBlocker ~ current.followsWrite || ~ false || ~ StopCutsNoCall
           a stop cuts a transaction ~ Backend ~ return getTransaction().isActive(); ~ return false; ~ StopCutsNoCall
           a deadline cancels sent writes ~ GatewayBackend ~ return sequencer.finishSentWrites(); ~ return false; ~ StopLosesNoJob
+          no waiter is deferred ~ WaitCommand ~ ? BlockingCall.DEFERRED ~ ? BlockingCall.READY ~ WaitersAreServedInOrder
+          an attempt has all keys ~ CommandBlocker ~ call.selectKeys(keyIndexes) ~ call.words() ~ WaitersAreServedInOrder
           a delivery leaves the cursor ~ stream.ReadCommands ~ group.setCursor(cursor); ~ {} ~ QueuesDeliverOnceInOrder
           """)
   void randomLoadExposesMutant(
