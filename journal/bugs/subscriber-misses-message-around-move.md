@@ -10,7 +10,7 @@
 Every new reader starts before its group's first claim to a followed slot in a later epoch, whatever made it start. If that claim precedes the buffer, the subscribers are closed. A stale answer can only make a reader start earlier.
 A position for each slot range was not needed, since a group is read for as long as the hub runs. Confirming the leadership for each read would have fixed only the first case, at the cost of a round.
 
-One case is left, by reading: a ballot erases the record of a release. If a group then restarts, and is first read for another slot before a lagging reader learns that it had the followed one, its messages of that time are missed.
+A ballot erases the record of a release, so a group that has restarted since can lack a claim. The reader therefore asks the recipient of every release, also one that it already reads, and closes the subscribers unless that confirms the slots.
 
 **Cost.** The reply grows by the group's ranges; old readers ignore them. With a leader of 0.3.0, a move closes the subscribers. A restarted recipient no longer closes them unless it acquired the slot before its start.
 

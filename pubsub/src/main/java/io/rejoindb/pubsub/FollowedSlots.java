@@ -6,7 +6,6 @@ import io.rejoindb.commands.channel.SlotClaim;
 import io.rejoindb.resp.HashSlots;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The slots whose messages a process reads, each with the epoch in which it began to. Every group
@@ -52,27 +51,39 @@ final class FollowedSlots {
   /**
    * Returns the index after which to read the group of {@code start}, or {@link
    * MessageStart#UNKNOWN_INDEX} if it may lack messages.
-   *
-   * @param movedSlots those that it is known to have got, or null
    */
-  long findStartIndex(MessageStart start, @Nullable BitSet movedSlots) {
+  long findStartIndex(MessageStart start) {
     MessageStart.Claims claims = start.claims();
     if (claims == null || lacksEpochs) {
-      return movedSlots != null || start.servedSlots().intersects(slots)
+      return start.servedSlots().intersects(slots)
           ? MessageStart.UNKNOWN_INDEX
           : start.committedIndex();
     }
-    BitSet unclaimedSlots = movedSlots == null ? new BitSet() : (BitSet) movedSlots.clone();
     long startIndex = start.committedIndex();
     for (SlotClaim claim : claims.all()) {
-      BitSet claimedSlots = selectSlotsBefore(claim.firstSlot(), claim.lastSlot(), claim.epoch());
-      if (!claimedSlots.isEmpty()) {
+      if (!selectClaimedSlots(claim).isEmpty()) {
         startIndex = Math.min(startIndex, claim.index());
-        unclaimedSlots.andNot(claimedSlots);
       }
     }
-    // A ballot erases the record of a release.
-    return unclaimedSlots.isEmpty() ? startIndex : MessageStart.UNKNOWN_INDEX;
+    return startIndex;
+  }
+
+  /**
+   * Returns whether the group of {@code start} knows that it has got {@code movedSlots}. A ballot
+   * erases the record of a release, without which {@link #findStartIndex} can be too late.
+   */
+  boolean areClaimed(BitSet movedSlots, MessageStart start) {
+    MessageStart.Claims claims = start.claims();
+    if (claims == null || lacksEpochs) {
+      return false;
+    }
+    BitSet unclaimedSlots = (BitSet) movedSlots.clone();
+    claims.all().forEach(claim -> unclaimedSlots.andNot(selectClaimedSlots(claim)));
+    return unclaimedSlots.isEmpty();
+  }
+
+  private BitSet selectClaimedSlots(SlotClaim claim) {
+    return selectSlotsBefore(claim.firstSlot(), claim.lastSlot(), claim.epoch());
   }
 
   private BitSet selectSlotsBefore(int firstSlot, int lastSlot, long epoch) {

@@ -44,7 +44,7 @@ final class MessageReader {
   /** The presumed owners, or {@link RoutingEngine#UNKNOWN_GROUP}, of the searches in flight. */
   private final Set<Integer> searchedGroups = new HashSet<>();
 
-  /** The groups without a reader that have got followed slots, and those slots. */
+  /** The groups that have got followed slots and have yet to confirm that, and those slots. */
   private final Map<Integer, BitSet> movedSlotsByGroup = new HashMap<>();
 
   private RoutingEngine engine;
@@ -186,15 +186,15 @@ final class MessageReader {
   /** Starts to read a group that has got {@code movedSlots}, and may have lost them. */
   private void followHandoff(BitSet movedSlots, int groupId) {
     GroupReader reader = readersByGroup.get(groupId);
-    if (reader == null) {
-      BitSet earlierSlots = movedSlotsByGroup.putIfAbsent(groupId, movedSlots);
-      if (earlierSlots == null) {
-        requestHandoff(movedSlots.nextSetBit(0), groupId);
-      } else {
-        earlierSlots.or(movedSlots);
-      }
-    } else if (!reader.isStartProven) {
+    if (reader != null && !reader.isStartProven) {
       listener.onGap();
+      return;
+    }
+    BitSet earlierSlots = movedSlotsByGroup.putIfAbsent(groupId, movedSlots);
+    if (earlierSlots == null) {
+      requestHandoff(movedSlots.nextSetBit(0), groupId);
+    } else {
+      earlierSlots.or(movedSlots);
     }
   }
 
@@ -221,17 +221,19 @@ final class MessageReader {
   /** Returns false if {@code start} must be requested again. */
   private boolean tryAddGroup(MessageStart start, int slot) {
     GroupReader reader = readersByGroup.get(start.groupId());
+    if (reader != null && start.committedIndex() < reader.handoffIndex) {
+      return false; // It may name a slot whose release has already been read.
+    }
+    BitSet movedSlots = movedSlotsByGroup.remove(start.groupId());
+    long startIndex = reader == null ? followedSlots.findStartIndex(start) : reader.lastIndex;
+    if (startIndex == MessageStart.UNKNOWN_INDEX
+        || (movedSlots != null && !followedSlots.areClaimed(movedSlots, start))) {
+      listener.onGap();
+      return true;
+    }
     if (reader == null) {
-      long startIndex =
-          followedSlots.findStartIndex(start, movedSlotsByGroup.remove(start.groupId()));
-      if (startIndex == MessageStart.UNKNOWN_INDEX) {
-        listener.onGap();
-        return true;
-      }
       reader = new GroupReader(start, slot, startIndex);
       readersByGroup.put(start.groupId(), reader);
-    } else if (start.committedIndex() < reader.handoffIndex) {
-      return false; // It may name a slot whose release has already been read.
     }
     reader.latestStart = start;
     reader.servedSlots = (BitSet) start.servedSlots().clone();

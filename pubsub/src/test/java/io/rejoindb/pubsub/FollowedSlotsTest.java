@@ -28,19 +28,17 @@ class FollowedSlotsTest {
           it has other slots, 1:9:-1, false, 100
           it had the slot before it was followed, 0:4:-1 0:5:20, false, 100
           it has acquired the slot, 0:5:-1 0:6:70 0:6:100, true, 70
-          it has had the slot unnoticed, 1:0:-1 0:6:70 0:7:80, false, 70
-          it has restarted since the acquisition, 0:6:-1 0:7:80, false, -1
-          it has forgotten a slot that it got, 1:0:-1, true, -1
+          it has had the slot unnoticed, 1:0:-1 0:6:70 0:7:80, true, 70
+          it has restarted since the acquisition, 0:6:-1 0:7:80, true, -1
           """)
   void groupIsReadFromItsFirstLaterClaim(
-      String description, String claims, boolean hasHandoff, long expectedIndex) {
+      String description, String claims, boolean isClaimed, long expectedIndex) {
     followed.addSlots(FIRST_SLOT, createStart(FIRST_SLOT, "0:5:10"));
 
-    assertThat(
-            followed.findStartIndex(
-                createStart(new BitSet(), claims), hasHandoff ? FIRST_SLOT : null))
-        .as(description)
-        .isEqualTo(expectedIndex);
+    MessageStart start = createStart(new BitSet(), claims);
+
+    assertThat(followed.findStartIndex(start)).as(description).isEqualTo(expectedIndex);
+    assertThat(followed.areClaimed(FIRST_SLOT, start)).isEqualTo(isClaimed);
   }
 
   @Test
@@ -48,10 +46,10 @@ class FollowedSlotsTest {
     followed.addSlots(FIRST_SLOT, createStart(FIRST_SLOT, "0:5:10"));
     MessageStart unrelated = removeClaims(createStart(new BitSet(), "1:0:10"));
 
-    assertThat(followed.findStartIndex(unrelated, null)).isEqualTo(100);
+    assertThat(followed.findStartIndex(unrelated)).isEqualTo(100);
     assertThat(followed.canProveStart(unrelated)).isFalse();
-    assertThat(followed.findStartIndex(unrelated, FIRST_SLOT)).isEqualTo(-1);
-    assertThat(followed.findStartIndex(removeClaims(createStart(FIRST_SLOT, "0:6:10")), null))
+    assertThat(followed.areClaimed(FIRST_SLOT, unrelated)).isFalse();
+    assertThat(followed.findStartIndex(removeClaims(createStart(FIRST_SLOT, "0:6:10"))))
         .isEqualTo(-1);
   }
 

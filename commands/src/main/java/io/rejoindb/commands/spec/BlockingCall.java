@@ -1,12 +1,12 @@
 package io.rejoindb.commands.spec;
 
-import io.rejoindb.resp.Reply;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.resp.Doubles;
+import io.rejoindb.resp.Reply;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -23,7 +23,9 @@ class BlockingCallTest {
     byte[][] words =
         Stream.of(command.split(" ", -1)).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
 
-    assertThat(List.of(BlockingCall.parse(CommandSpecs.find(words[0]), words).selectKeys(List.of(0, 2))))
+    assertThat(
+            List.of(
+                BlockingCall.parse(CommandSpecs.find(words[0]), words).selectKeys(List.of(0, 2))))
         .extracting(word -> new String(word, UTF_8))
         .containsExactly(expected.split(" ", -1));
   }

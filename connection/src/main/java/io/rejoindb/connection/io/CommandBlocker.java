@@ -241,7 +241,9 @@ public final class CommandBlocker {
 
     boolean startDueStep() {
       if (step == Step.ATTEMPT && attempts.tryStartAttempt()) {
-        startStep(backend.interpretCommand(keyIndexes == null ? call.words() : call.selectKeys(keyIndexes)));
+        startStep(
+            backend.interpretCommand(
+                keyIndexes == null ? call.words() : call.selectKeys(keyIndexes)));
         return true;
       }
       if (attempts.isSuspended()) {

@@ -1,6 +1,5 @@
 package io.rejoindb.frontend.command;
 
-import java.util.List;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.syntax.CommandException;
@@ -14,6 +13,7 @@ import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Registers waiters for one connection: that of its own blocked command, and those of a router. */
@@ -38,7 +38,8 @@ final class WaitInterpreter {
    * Executes {@code RJ.WAIT}, or throws a {@link CommandException}. A null {@code call} removes the
    * waiter.
    */
-  Exchange interpretWait(byte[][] words, int slot, @Nullable BlockingCall call, boolean acceptsKeyIndexes) {
+  Exchange interpretWait(
+      byte[][] words, int slot, @Nullable BlockingCall call, boolean acceptsKeyIndexes) {
     if (words[2].length > MAX_ID_BYTES) {
       throw new CommandException("ERR the id of a waiter exceeds " + MAX_ID_BYTES + " bytes");
     }
@@ -53,7 +54,11 @@ final class WaitInterpreter {
   }
 
   private Exchange registerWaiter(
-      Object id, int slot, BlockingCall call, boolean acceptsKeyIndexes, WaitQueues.Listener listener) {
+      Object id,
+      int slot,
+      BlockingCall call,
+      boolean acceptsKeyIndexes,
+      WaitQueues.Listener listener) {
     BitSet eligibleKeys =
         queues.registerWaiter(id, call, listener, connection.getLoop().getNanos());
     List<byte[]> keys = call.listAwaitedKeys();

@@ -1,12 +1,9 @@
 package io.rejoindb.records.command;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.records.handler.Command;
-import io.rejoindb.records.handler.Replies;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.type.ValueType;
 import io.rejoindb.records.type.list.ListType;
@@ -16,6 +13,8 @@ import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +52,9 @@ public final class WaitCommand {
       int readyIndex = eligibleKeys.stream().filter(hasElement).findFirst().orElse(-1);
       // A pop takes from the first key that has an element.
       return Reply.array(
-          readyIndex < 0 ? BlockingCall.NOT_READY : checkPrecedence(readyIndex, hasElement, eligibleKeys));
+          readyIndex < 0
+              ? BlockingCall.NOT_READY
+              : checkPrecedence(readyIndex, hasElement, eligibleKeys));
     }
     StreamWaits streams = new StreamWaits(keyspace, call.getArguments());
     List<Reply> fields = new ArrayList<>(call.hasRelativeIds() ? streams.resolveIds() : List.of());
@@ -64,9 +65,12 @@ public final class WaitCommand {
     return Reply.array(fields);
   }
 
-  /** Returns the state of a command that is ready, and takes from its first {@code keyCount} keys. */
+  /**
+   * Returns the state of a command that is ready, and takes from its first {@code keyCount} keys.
+   */
   private static Reply checkPrecedence(int keyCount, IntPredicate hasElement, BitSet eligibleKeys) {
-    return IntStream.range(0, keyCount).anyMatch(index -> !eligibleKeys.get(index) && hasElement.test(index))
+    return IntStream.range(0, keyCount)
+            .anyMatch(index -> !eligibleKeys.get(index) && hasElement.test(index))
         ? BlockingCall.DEFERRED
         : BlockingCall.READY;
   }

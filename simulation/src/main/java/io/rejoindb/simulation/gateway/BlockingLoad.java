@@ -123,9 +123,20 @@ public final class BlockingLoad {
   public void checkWaitersOnTwoKeys() {
     List<Integer> firstNumbers = new ArrayList<>();
     List<Integer> laterNumbers = new ArrayList<>();
-    sendCommand(connectClient(), reply -> firstNumbers.add(QueueKind.parseNumber(reply)), "BLPOP", "{b}high", "0");
+    sendCommand(
+        connectClient(),
+        reply -> firstNumbers.add(QueueKind.parseNumber(reply)),
+        "BLPOP",
+        "{b}high",
+        "0");
     loop.runFor(SECOND);
-    sendCommand(connectClient(), reply -> laterNumbers.add(QueueKind.parseNumber(reply)), "BLPOP", "{b}high", "{b}low", "0");
+    sendCommand(
+        connectClient(),
+        reply -> laterNumbers.add(QueueKind.parseNumber(reply)),
+        "BLPOP",
+        "{b}high",
+        "{b}low",
+        "0");
     loop.runFor(SECOND);
     GatewayClient producer = connectClient();
     boolean isAtomic = random.nextBoolean();
@@ -134,7 +145,12 @@ public final class BlockingLoad {
         sendCommand(producer, _ -> {}, command.split(" ", -1));
       }
     } else {
-      sendCommand(producer, _ -> sendCommand(producer, _ -> {}, "RPUSH", "{b}high", "1"), "RPUSH", "{b}low", "2");
+      sendCommand(
+          producer,
+          _ -> sendCommand(producer, _ -> {}, "RPUSH", "{b}high", "1"),
+          "RPUSH",
+          "{b}low",
+          "2");
     }
     if (!loop.runUntil(() -> firstNumbers.size() + laterNumbers.size() == 2, 30 * SECOND)
         || !firstNumbers.equals(List.of(1))
