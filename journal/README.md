@@ -86,6 +86,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 ## Clients and networking
 
 - [java-client](java-client.md): Routing, retries and cost of the Java client
+- [router-memory](router-memory.md): Replies stay encoded in gateways and the relay, and are reserved while they arrive
 - [router-protocol](router-protocol.md): Order, `WATCH` and coverage for a gateway; pushed watermarks; one connection per group
 - [stock-clients](stock-clients.md): Stock clients in failures and handovers
 - [client-connections](client-connections.md): The server's side of client connections

@@ -668,3 +668,6 @@ Two independent scripts reject the fix. One needs a move to succeed while the so
 
 The independent test of a renamed hash requires three repeated lines as its set-up, which [no longer occur](bugs/repeated-feed-lines-corrupt-renamed-key.md).
 `CursorFileTest.killBeforeTheCursorIsSavedRepeatsAndLosesNoLine` replaces it. It kills the command when the output is provably ahead of the saved cursor, and requires every change exactly once and in order, which implies a correct mirror.
+## The limit on resends in the simulator
+
+A router now fails a call that was in flight at two servers that ended. The simulated gateways with the long timeout, at which no request may fail, run without that rule (`SimulatedGateway.mayRequestEndServer`), so their checks are unchanged. Those with a short timeout run with it.

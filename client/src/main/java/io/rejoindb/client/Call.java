@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
@@ -26,7 +27,8 @@ final class Call<T> implements Request {
   /** The wall clock ends the retries only if it is this far past the deadline. */
   private static final long WALL_CLOCK_TOLERANCE_MILLIS = 1_000;
 
-  final Command<T> command;
+  /** Loses its arguments when the call fails. */
+ Command<T> command;
   final int slot;
   final long deadlineNanos;
   final long startNanos;
@@ -37,12 +39,16 @@ final class Call<T> implements Request {
   /** Is set before the submission of a call that must delay no other on its connection. */
   boolean isSlow;
 
-  // Written by PendingCalls, from the time at which the I/O thread takes the call.
+  /** Is set before the submission of a call whose caller reserves the memory of its reply. */
+ @Nullable ReservingListener reservingListener;
+
+ // Written by PendingCalls, from the time at which the I/O thread takes the call.
   @Nullable PendingCalls pendingCalls;
   @Nullable Call<?> previousPending;
   @Nullable Call<?> nextPending;
 
-  private final Callback<? super T> callback;
+  /** Null once the call is done. */
+ private @Nullable Callback<? super T> callback;
   private final long deadlineMillis;
   private final @Nullable OwnerCheck ownerCheck;
 
@@ -54,6 +60,13 @@ final class Call<T> implements Request {
   /** Is set if the latest attempt sent this check instead of the command. */
   private @Nullable EpochCheck epochCheck;
 
+  /** The connection on which the latest large reply has started. */
+  private @Nullable Connection receivingConnection;
+
+  /** The latest loss, unless a server has asked for a retry since. */
+  private @Nullable ServerLoss serverLoss;
+
+  private boolean mayEndServers;
   private byte @Nullable [] token;
   private @Nullable Throwable lastFailure;
   private int failedAttemptCount;
@@ -171,6 +184,36 @@ final class Call<T> implements Request {
     }
   }
 
+  boolean acceptsPackedReply() {
+    return reservingListener != null && reservingListener.acceptsPackedReply();
+  }
+
+  boolean tryReserveReply(Connection connection, long heapBytes) {
+    if (reservingListener == null || epochCheck != null) {
+      return !isDone;
+    }
+    receivingConnection = connection;
+    return reservingListener.tryReserveReply(heapBytes);
+  }
+
+  void onReplySkipped(long heapBytes, long maxReplyBytes) {
+    ReservingListener listener = reservingListener;
+    if (listener == null) {
+      fail("got a reply of over " + maxReplyBytes + " bytes", null);
+    } else {
+      complete(ignored -> listener.onReplySkipped(heapBytes));
+    }
+  }
+
+  /** Precedes {@link #onConnectionClosed} if the server has closed the connection. */
+  void recordServerLoss(ServerAddress address, long lastReadNanos, long nowNanos) {
+    if (epochCheck == null) {
+      ServerLoss loss = new ServerLoss(address, nowNanos);
+      mayEndServers = serverLoss != null && loss.repeats(serverLoss, lastReadNanos);
+      serverLoss = loss;
+    }
+  }
+
   @Override
   public @Nullable Reply mergeReply(Reply reply) {
     OwnerCheck check = epochCheck == null ? ownerCheck : epochCheck.ownerCheck();
@@ -231,7 +274,8 @@ final class Call<T> implements Request {
       }
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
         ErrorReplyException cause = new ErrorReplyException(error);
-        boolean isOverload = OverloadErrors.isOverload(error);
+        serverLoss = null;
+ boolean isOverload = OverloadErrors.isOverload(error);
         if (isOverload && !hasAmbiguousAttempt) {
           // The server must look up a token that later ones have overtaken, but not a new one.
           token = command.token;
@@ -245,7 +289,7 @@ final class Call<T> implements Request {
       }
       case "TOKENREUSED" -> {
         recordAnswer();
-        complete(() -> callback.onFailure(new TokenReusedException(command)));
+        complete(target -> target.onFailure(new TokenReusedException(command)));
       }
       default -> {
         hasAmbiguousAttempt &= !isResultOfEveryAttempt(error);
@@ -271,6 +315,9 @@ final class Call<T> implements Request {
   public void onConnectionClosed(boolean wasSent, Throwable cause) {
     isInFlight = false;
     hasAmbiguousAttempt |= wasSent && epochCheck == null;
+    if (mayEndServers) {
+      fail("is not sent again, because two leaders ended while it was in flight", cause);
+    }
     if (!prepareRetry(cause)) {
       return;
     }
@@ -304,7 +351,7 @@ final class Call<T> implements Request {
     if (mayBeApplied()) {
       fail("was rejected after an attempt with no result", rejection);
     } else {
-      complete(() -> callback.onFailure(rejection));
+      complete(target -> target.onFailure(rejection));
     }
   }
 
@@ -317,7 +364,9 @@ final class Call<T> implements Request {
         mayBeApplied()
             ? new UnknownOutcomeException(message, token, cause)
             : new NotAppliedException(message, cause);
-    complete(() -> callback.onFailure(failure));
+    complete(target -> target.onFailure(failure));
+    // A queue or a silent connection may still refer to this call, whose caller has forgotten it.
+    command = command.withoutArguments();
   }
 
   static String describeFailure(Command<?> command, String reason, @Nullable Throwable cause) {
@@ -336,14 +385,21 @@ final class Call<T> implements Request {
       fail(UNDECODABLE_REASON, e);
       return;
     }
-    complete(() -> callback.onSuccess(result));
+    complete(target -> target.onSuccess(result));
   }
 
-  private void complete(Runnable notification) {
-    if (isDone) {
+  private void complete(Consumer<Callback<? super T>> notification) {
+    Callback<? super T> target = callback;
+    if (target == null) {
       return;
     }
     isDone = true;
+    callback = null;
+    reservingListener = null;
+    if (receivingConnection != null) {
+      receivingConnection.skipPartialReply(this);
+      receivingConnection = null;
+    }
     if (pendingCalls != null) {
       pendingCalls.remove(this);
     }
@@ -351,7 +407,7 @@ final class Call<T> implements Request {
       shedder.getBacklog(getTrafficClass()).removeCall();
     }
     try {
-      notification.run();
+      notification.accept(target);
     } catch (Throwable e) {
       // The caller may be iterating over other calls, which would otherwise never complete.
       LOGGER.log(Level.WARNING, "the callback of " + command + " threw an exception", e);

@@ -14,7 +14,10 @@ final class CallTracker {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final IoContext context;
+  /** Removing the cancelled calls visits all queued ones, so it waits for this many. */
+ private static final int MAX_CANCELLED_CALL_COUNT = 4_096;
+
+ private final IoContext context;
   private final Runnable callCollector;
   private final TopologyLoader topologyLoader;
   private final SlotRouter slotRouter;
@@ -29,7 +32,8 @@ final class CallTracker {
   /** No call has an earlier deadline, so ticks before it need not visit the calls. */
   private long nextDeadlineScanNanos;
 
-  private boolean isTickScheduled;
+  private int cancelledCallCount;
+ private boolean isTickScheduled;
 
   /** {@code callCollector} adds the calls that wait outside the loop, before all calls fail. */
   CallTracker(IoContext context, Supplier<LoadShedder> shedderFactory, Runnable callCollector) {
@@ -79,7 +83,11 @@ final class CallTracker {
     route(call);
   }
 
-  void close() {
+  void countCancellation() {
+ cancelledCallCount++;
+ }
+
+ void close() {
     failAllCalls(CallQueue.CLOSED_REASON, null);
     slotRouter.getRouters().forEach(GroupRouter::close);
   }
@@ -109,6 +117,7 @@ final class CallTracker {
   }
 
   private void removeDoneCalls() {
+ cancelledCallCount = 0;
     awaitingTopology.removeDoneCalls();
     slotRouter.getRouters().forEach(GroupRouter::removeDoneCalls);
   }
@@ -145,6 +154,8 @@ final class CallTracker {
     long nowNanos = context.getNanos();
     if (nowNanos - nextDeadlineScanNanos >= 0) {
       expireOverdueCalls(nowNanos);
+    } else if (cancelledCallCount >= MAX_CANCELLED_CALL_COUNT) {
+      removeDoneCalls();
     }
     boolean isBusy = !awaitingTopology.isEmpty();
     if (isBusy) {

@@ -68,13 +68,13 @@ public final class Command<T> {
   }
 
   /**
-   * Returns any read command. {@code arguments} starts with the command name.
+   * Returns any read command. {@code arguments} starts with the command name. All calls share
+   * connections, so the client refuses one that changes a connection, such as {@code MULTI}.
    *
-   * @throws IllegalArgumentException for a write, and for a command that changes the state of its
-   *     connection, such as {@code MULTI} or {@code SUBSCRIBE}, since all calls share connections
+   * @throws IllegalArgumentException for a write
    */
   public static Command<Reply> read(byte[]... arguments) {
-    Command<Reply> command = createChecked(Kind.READ, arguments);
+    Command<Reply> command = create(Kind.READ, Function.identity(), arguments);
     if (CommandTraits.isWrite(arguments)) {
       throw new IllegalArgumentException(command + " is a write; use Command.write");
     }
@@ -84,20 +84,9 @@ public final class Command<T> {
   /**
    * Returns any write command. {@code arguments} starts with the command name. A script that fails
    * has no effect, and gets {@code TXNABORT}.
-   *
-   * @throws IllegalArgumentException for a command that changes the state of its connection
    */
   public static Command<Reply> write(byte[]... arguments) {
-    return createChecked(Kind.EXACTLY_ONCE_WRITE, arguments);
-  }
-
-  private static Command<Reply> createChecked(Kind kind, byte[][] arguments) {
-    Command<Reply> command = create(kind, Function.identity(), arguments);
-    if (CommandTraits.changesConnection(arguments)) {
-      throw new IllegalArgumentException(
-          command + " changes the state of a connection, which all calls of a client share");
-    }
-    return command;
+    return create(Kind.EXACTLY_ONCE_WRITE, Function.identity(), arguments);
   }
 
   static <T> Command<T> create(Kind kind, Function<Reply, T> decoder, byte[]... arguments) {
@@ -181,6 +170,12 @@ public final class Command<T> {
   Command<Reply> withoutDecoder() {
     return new Command<>(
         arguments, kind, Function.identity(), token, timeout, hasLargeReply, target);
+  }
+
+  /** Returns a copy that has only the name, and so cannot be sent. */
+  Command<T> withoutArguments() {
+    byte[][] name = {arguments[0], new byte[0]};
+    return new Command<>(name, kind, decoder, null, null, hasLargeReply, target);
   }
 
   boolean needsOwnerCheck() {

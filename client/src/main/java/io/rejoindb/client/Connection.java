@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.util.function.LongPredicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -46,6 +47,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
+ private final LongPredicate memoryGate = this::tryReserveReply;
 
   /** The calls in {@link #unsent} and {@link #inFlight}, by {@link TrafficClass}. */
   private final int[] callCounts = new int[TrafficClass.values().length];
@@ -56,6 +58,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean wasEstablished;
   private boolean isClosed;
   private long lastProgressNanos;
+ private long lastReadNanos;
   private long handshakeEndNanos;
   private long lastElapsedReportNanos;
 
@@ -336,6 +339,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf in) {
     lastProgressNanos = context.getNanos();
+    lastReadNanos = lastProgressNanos;
     try {
       for (Reply reply; !isClosed && (reply = readReply(in)) != null; ) {
         if (!replyReader.wasPush()) {
@@ -356,7 +360,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       throw new IOException(address + " sent a reply without a request: " + reply);
     }
     if (replyReader.wasSkipped() && request instanceof Call<?> call) {
-      call.fail("got a reply of over " + context.settings().maxReplyBytes() + " bytes", null);
+      call.onReplySkipped(replyReader.getSkippedReplyBytes(), context.settings().maxReplyBytes());
     }
     Reply merged = request.mergeReply(reply);
     if (merged != null) {
@@ -365,9 +369,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
+  private boolean tryReserveReply(long heapBytes) {
+    return !(inFlight.peek() instanceof Call<?> call) || call.tryReserveReply(this, heapBytes);
+  }
+
+  /** Frees the partial reply of {@code call}, whose reservation has ended. */
+  void skipPartialReply(Call<?> call) {
+    if (call.equals(inFlight.peek())) {
+      replyReader.skipPartialReply();
+    }
+  }
+
   private @Nullable Reply readReply(ByteBuf in) {
+    boolean isPacking = inFlight.peek() instanceof Call<?> call && call.acceptsPackedReply();
     try {
-      return replyReader.readReply(in);
+      return replyReader.readReply(in, isPacking ? context.settings().version() : null, memoryGate);
     } catch (OutOfMemoryError failure) {
       // A retry would fill the heap again.
       if (inFlight.peek() instanceof Call<?> call) {
@@ -386,11 +402,24 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelInactive(ChannelHandlerContext handlerContext) {
-    close(new IOException(address + " closed the connection"));
+    closeAfterServer(new IOException(address + " closed the connection"));
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+    if (cause instanceof IOException) {
+      closeAfterServer(cause);
+    } else {
+      close(cause);
+    }
+  }
+
+  private void closeAfterServer(Throwable cause) {
+    for (Request request : inFlight) {
+      if (request instanceof Call<?> call && context.host().mayRequestEndServer()) {
+        call.recordServerLoss(address, lastReadNanos, context.getNanos());
+      }
+    }
     close(cause);
   }
 }

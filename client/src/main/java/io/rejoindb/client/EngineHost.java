@@ -29,6 +29,14 @@ public interface EngineHost {
   /** Returns an id that no other call of this method, in any process, returns. */
   UUID createUniqueId();
 
+  /**
+   * Returns whether a request may be what ends a server. If so, a call that was in flight at two
+   * servers that ended is not sent to a third.
+   */
+  default boolean mayRequestEndServer() {
+    return true;
+  }
+
   /** Returns the executor of the seed supplier, which may block. */
   Executor getBlockingExecutor();
 

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.CommandTraits;
 import io.netty.channel.EventLoop;
 import io.rejoindb.resp.Reply;
 import java.util.List;
@@ -142,7 +143,12 @@ public final class RejoinClient implements AutoCloseable {
   public <T> void submit(Command<T> command, Callback<? super T> callback) {
     long timeoutNanos = Objects.requireNonNullElse(command.timeout, settings.timeout()).toNanos();
     Call<T> call = new Call<>(command.encloseScript(), callback, timeoutNanos);
-    selectDispatcher(call).submit(call);
+    if (CommandTraits.changesConnection(command.arguments)) {
+      InlineRefusals.deferFailure(
+          call, "was refused because it changes a connection, which all calls share", null);
+    } else {
+      selectDispatcher(call).submit(call);
+    }
   }
 
   private Dispatcher selectDispatcher(Call<?> call) {

@@ -1,5 +1,7 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.RespVersion;
+import java.util.function.LongPredicate;
 import io.netty.buffer.ByteBuf;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
@@ -19,6 +21,7 @@ final class ReplyReader {
   private long partialReplyBytes;
   private boolean wasSkipped;
   private boolean wasPush;
+ private long skippedReplyBytes;
 
   ReplyReader(long maxReplyBytes) {
     this.maxReplyBytes = maxReplyBytes;
@@ -29,9 +32,20 @@ final class ReplyReader {
     return wasPush;
   }
 
-  /** Returns whether the last reply exceeded {@code maxReplyBytes}, and so is incomplete. */
+  /** Returns whether the last reply is a placeholder for one that exceeded a limit. */
   boolean wasSkipped() {
     return wasSkipped;
+  }
+
+  /** See {@link ReplyDecoder#getSkippedReplyBytes}. */
+  long getSkippedReplyBytes() {
+    return skippedReplyBytes;
+  }
+
+  void skipPartialReply() {
+    if (decoder != null) {
+      decoder.skipPartialReply();
+    }
   }
 
   /**
@@ -39,21 +53,22 @@ final class ReplyReader {
    *
    * @throws OutOfMemoryError if the reply does not fit in the heap
    */
-  @Nullable Reply readReply(ByteBuf in) {
+  @Nullable Reply readReply(ByteBuf in, @Nullable RespVersion packingVersion, LongPredicate memoryGate) {
     ReplyDecoder current = decoder != null ? decoder : softDecoder.get();
     if (current == null) {
       throw new OutOfMemoryError("the heap was full after " + partialReplyBytes + " reply bytes");
     }
     decoder = null;
     int inputBytes = in.readableBytes();
-    Reply reply = current.decode(in);
+    Reply reply = current.decode(in, packingVersion, memoryGate);
     partialReplyBytes += inputBytes - in.readableBytes();
     wasPush = current.isPush();
-    wasSkipped = !wasPush && partialReplyBytes > maxReplyBytes;
+    wasSkipped = current.getSkippedReplyBytes() > 0 || (!wasPush && partialReplyBytes > maxReplyBytes);
+    skippedReplyBytes = Math.max(current.getSkippedReplyBytes(), partialReplyBytes);
     if (reply != null) {
       partialReplyBytes = 0;
     } else if (wasSkipped) {
-      current.dropDecodedElements();
+      current.skipPartialReply();
     }
     // With a limit, the caller has budgeted the reply, and its loss would fail the calls behind it.
     if (partialReplyBytes <= MAX_STRONGLY_REACHABLE_BYTES || maxReplyBytes != Long.MAX_VALUE) {

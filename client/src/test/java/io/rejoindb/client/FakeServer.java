@@ -51,7 +51,10 @@ final class FakeServer implements AutoCloseable {
   /** While set, data requests and probes get no reply. */
   volatile boolean isSilent;
 
-  /** While set, each new connection is closed at once. */
+  /** While set, probes get a reply even if {@link #isSilent}. */
+ volatile boolean answersProbes;
+
+ /** While set, each new connection is closed at once. */
   volatile boolean refusesConnections;
 
   private final ServerSocket listener;
@@ -155,7 +158,7 @@ final class FakeServer implements AutoCloseable {
       case "CLIENT" -> Reply.OK;
       case "RJ.ELAPSED" -> Reply.error("ERR unknown command");
       case "CLUSTER" -> describeSlots();
-      case "DBSIZE" -> isSilent ? null : equals(leader) ? Reply.integer(0) : createRedirect();
+      case "DBSIZE" -> isSilent && !answersProbes ? null : equals(leader) ? Reply.integer(0) : createRedirect();
       default -> {
         dataRequests.add(request);
         Reply scripted = script.poll();

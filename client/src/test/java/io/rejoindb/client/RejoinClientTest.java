@@ -66,12 +66,35 @@ class RejoinClientTest {
 
   @Test
   void commandThatWouldCorruptOtherCallsIsRefused() {
-    for (String command : List.of("MULTI", "unsubscribe a b", "CLIENT CAPA x", "INCR key")) {
+    for (String command : List.of("MULTI", "unsubscribe a b", "CLIENT CAPA x", "WATCH key")) {
       byte[][] words = Arguments.encodeAll(command.split(" ", -1));
-      assertThatThrownBy(() -> Command.read(words)).isInstanceOf(IllegalArgumentException.class);
+      assertThatThrownBy(() -> client.execute(Command.read(words).withSlot(0)))
+          .isInstanceOf(NotAppliedException.class);
     }
-    assertThatThrownBy(() -> Command.write(Arguments.encodeAll("WATCH", "key")))
+    assertThatThrownBy(() -> Command.read(Arguments.encodeAll("INCR", "key")))
         .isInstanceOf(IllegalArgumentException.class);
+    assertThat(first.getAcceptedCount()).isZero();
+  }
+
+  @Test
+  void callIsNotSentToAThirdLeaderAfterTwoHaveEndedWithIt() throws Exception {
+    first.isSilent = true;
+    second.isSilent = true;
+    third.isSilent = true;
+    CompletableFuture<Long> result = client.submit(WRITE.withTimeout(Duration.ofMinutes(1)));
+    waitUntil(() -> !first.dataRequests.isEmpty());
+    second.leader = second;
+    second.answersProbes = true;
+    first.close();
+    waitUntil(() -> !second.dataRequests.isEmpty());
+    Thread.sleep(300);
+
+    second.close();
+    third.leader = third;
+    third.isSilent = false;
+
+    assertThatThrownBy(result::join).hasCauseInstanceOf(UnknownOutcomeException.class);
+    assertThat(third.dataRequests).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.lang.ref.WeakReference;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,6 +129,24 @@ class RoutingEngineTest {
     assertThat(mayBeApplied).isFalse();
     assertThat(result).isNotDone();
     assertThat(server.dataRequests).singleElement().asString().contains("DECR");
+  }
+
+  @Test
+  void cancelledCallThatIsStillQueuedRetainsNoArguments() throws Exception {
+    server.isSilent = true;
+    byte[][] words = Arguments.encodeAll("SET", "key", "value");
+    WeakReference<byte[]> value = new WeakReference<>(words[2]);
+    CallHandle[] handles = {loop.submit(() -> engine.submit(words.clone(), SLOT, true, reply -> {})).get()};
+    words[2] = null;
+    while (server.dataRequests.isEmpty()) {
+      Thread.sleep(1);
+    }
+
+    loop.submit(() -> handles[0].cancel()).get();
+    handles[0] = null;
+    System.gc();
+
+    assertThat(value.get()).isNull();
   }
 
   @Test

@@ -488,6 +488,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
         && flowControl.hasQueueCapacity()) {
       Exchange exchange =
           reader.readExchange(writer.getQueuedCount() == 0, lastProgressNanos, loop.getMetrics());
+      if (exchange == null && hasInputEnded && reader.isWaitingForMemory()) {
+        // The client may have given up, so its write must not overwrite a later one.
+        reader.endWaitForMemory();
+        continue;
+      }
       if (exchange == null) {
         break;
       }

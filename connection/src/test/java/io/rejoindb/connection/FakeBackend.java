@@ -49,7 +49,7 @@ public final class FakeBackend implements Backend, CommandContext, Transaction.E
   /** Answers {@code request}. Any thread may call it. */
   void answerRequest(Exchange request, Reply reply) {
     connection.execute(() -> {
-      request.setReceivedReply(reply);
+      request.setReceivedReply(reply, null);
       connection.advance();
     });
   }

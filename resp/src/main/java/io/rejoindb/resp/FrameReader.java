@@ -104,7 +104,11 @@ final class FrameReader {
     return lineLength == 0 ? 0 : (char) (line[0] & 0xff);
   }
 
-  byte[] copyLine() {
+  int getLineLength() {
+ return lineLength;
+ }
+
+ byte[] copyLine() {
     return Arrays.copyOf(line, lineLength);
   }
 

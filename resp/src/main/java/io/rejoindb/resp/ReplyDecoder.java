@@ -1,5 +1,6 @@
 package io.rejoindb.resp;
 
+import java.util.function.LongPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -19,8 +20,43 @@ public final class ReplyDecoder {
   private static final int INITIAL_ELEMENT_CAPACITY = 64;
   private static final int NO_LENGTH = -1;
 
-  private record Aggregate(char type, int elementCount, List<Reply> elements) {
+  /** A reply needs no reservation up to this size, and takes its reservation in such steps. */
+  private static final int RESERVATION_STEP_BYTES = 16 << 10;
+
+  /** The elements of an aggregate are packed whenever their objects have this size. */
+  private static final int MAX_UNPACKED_BYTES = 64 << 10;
+
+  private static final LongPredicate UNLIMITED_MEMORY = bytes -> true;
+
+  private static final class Aggregate {
+    final char type;
+    final List<Reply> unpackedElements;
+    int remainingCount;
+    long unpackedBytes;
+    @Nullable PackedReplies packedElements;
+
+    Aggregate(char type, int elementCount) {
+      this.type = type;
+      unpackedElements = new ArrayList<>(Math.min(elementCount, INITIAL_ELEMENT_CAPACITY));
+      remainingCount = elementCount;
+    }
+
+    long getHeapBytes() {
+      return unpackedBytes + (packedElements == null ? 0 : packedElements.getHeapBytes());
+    }
+
+    /** Returns the change of {@link #getHeapBytes}. */
+    long packElements(RespVersion version) {
+      long previousBytes = getHeapBytes();
+      packedElements = packedElements == null ? new PackedReplies(version) : packedElements;
+      packedElements.addElements(unpackedElements);
+      unpackedElements.clear();
+      unpackedBytes = 0;
+      return getHeapBytes() - previousBytes;
+    }
+
     Reply toReply() {
+      List<Reply> elements = packedElements == null ? unpackedElements : packedElements;
       return switch (type) {
         case '%' -> Reply.map(elements);
         case '~' -> Reply.set(elements);
@@ -34,6 +70,16 @@ public final class ReplyDecoder {
   private int payloadLength = NO_LENGTH;
   private boolean isPush;
 
+  /** The heap of the partial reply, without a partial payload. */
+  private long heapBytes;
+
+  private long reservedBytes = RESERVATION_STEP_BYTES;
+
+  /** The number of values until the end of a reply that is being skipped, or else 0. */
+  private long skippedValueCount;
+
+  private long skippedReplyBytes;
+
   /** Returns whether the latest value is a push message, which is decoded as an array. */
   public boolean isPush() {
     return isPush;
@@ -45,36 +91,119 @@ public final class ReplyDecoder {
    * @throws RespProtocolException if the input is malformed; decoding cannot continue
    */
   public @Nullable Reply decode(ByteBuf in) {
-    while (in.isReadable()) {
-      Reply value = payloadLength == NO_LENGTH ? readHeader(in) : readPayload(in);
-      Reply reply = value == null ? null : addToOpenAggregates(value);
-      if (reply != null) {
-        return reply;
-      }
-    }
-    return null;
+    return decode(in, null, UNLIMITED_MEMORY);
   }
 
   /**
-   * Frees what has been decoded of a partial reply, which the caller is going to discard. Decoding
-   * still ends at the end of that reply.
+   * Like {@link #decode(ByteBuf)}, within a budget. Push messages are neither packed nor skipped.
+   *
+   * @param packingVersion the protocol of {@code in}, to keep the elements of large aggregates as
+   *     {@link PackedReplies}; or null
+   * @param memoryGate says whether the reply may grow to the given heap size. If not, the reply is
+   *     skipped; see {@link #getSkippedReplyBytes}.
    */
-  public void dropDecodedElements() {
-    for (int count = openAggregates.size(); count > 0; count--) {
-      Aggregate open = openAggregates.removeFirst();
-      openAggregates.addLast(
-          new Aggregate('*', open.elementCount() - open.elements().size(), new ArrayList<>()));
+  public @Nullable Reply decode(
+      ByteBuf in, @Nullable RespVersion packingVersion, LongPredicate memoryGate) {
+    skippedReplyBytes = skippedValueCount == 0 ? 0 : skippedReplyBytes;
+    while (in.isReadable() && skippedValueCount == 0) {
+      int contentBytes = Math.max(0, payloadLength);
+      Reply value = payloadLength == NO_LENGTH ? readHeader(in) : readPayload(in);
+      Reply reply = value == null ? null : addValue(value, contentBytes, packingVersion);
+      if (reply != null) {
+        heapBytes = 0;
+        reservedBytes = RESERVATION_STEP_BYTES;
+        return reply;
+      }
+      long requiredBytes = heapBytes + Math.max(0, payloadLength);
+      if (requiredBytes > reservedBytes) {
+        reservedBytes = requiredBytes + RESERVATION_STEP_BYTES;
+        if (!isPush && !memoryGate.test(reservedBytes)) {
+          skipPartialReply();
+        }
+      }
     }
+    return skippedValueCount > 0 && skipValues(in, packingVersion != null) ? Reply.NULL : null;
   }
 
-  private @Nullable Reply addToOpenAggregates(Reply value) {
+  /**
+   * Returns 0 unless the last call of {@link #decode} has skipped input. Once it has returned a
+   * placeholder for the skipped reply, this is an estimate of the heap that the reply needs.
+   */
+  public long getSkippedReplyBytes() {
+    return skippedReplyBytes;
+  }
+
+  /** Frees a partial reply, if there is one. Decoding still ends at the end of that reply. */
+  public void skipPartialReply() {
+    if (isPush || skippedValueCount > 0 || (openAggregates.isEmpty() && payloadLength == NO_LENGTH)) {
+      return;
+    }
+    // The count of each aggregate includes the value that is being read.
+    skippedValueCount = 1;
+    openAggregates.forEach(open -> skippedValueCount += open.remainingCount - 1);
+    skippedReplyBytes = heapBytes + Math.max(0, payloadLength) + RESERVATION_STEP_BYTES;
+    skippedReplyBytes += openAggregates.isEmpty() ? 0 : MAX_UNPACKED_BYTES;
+    openAggregates.clear();
+    reader.releasePayload();
+    heapBytes = 0;
+    reservedBytes = RESERVATION_STEP_BYTES;
+  }
+
+  /** Returns whether the skipped reply has ended. */
+  private boolean skipValues(ByteBuf in, boolean isPacking) {
+    while (in.isReadable() && skippedValueCount > 0) {
+      int startIndex = in.readerIndex();
+      if (payloadLength != NO_LENGTH) {
+        payloadLength = reader.skipPayload(in, payloadLength) ? NO_LENGTH : payloadLength;
+        skippedValueCount -= payloadLength == NO_LENGTH ? 1 : 0;
+      } else if (reader.readLine(in)) {
+        skipHeader(reader.getLineType());
+        int lineBytes = in.readerIndex() - startIndex;
+        int payloadBytes = payloadLength == NO_LENGTH ? 0 : payloadLength + Short.BYTES;
+        skippedReplyBytes +=
+            isPacking
+                ? (lineBytes + payloadBytes) * 9L / 8
+                : PackedReplies.OVERHEAD_BYTES + lineBytes + payloadBytes;
+      }
+    }
+    return skippedValueCount == 0;
+  }
+
+  private void skipHeader(char type) {
+    switch (type) {
+      case '$', '=' -> payloadLength = parseLength();
+      case '*', '~' -> skippedValueCount += Math.max(0, parseLength());
+      case '%' -> skippedValueCount += 2L * Math.max(0, parseLength());
+      default -> {}
+    }
+    skippedValueCount -= payloadLength == NO_LENGTH ? 1 : 0;
+  }
+
+  /** Adds {@code value} to the open aggregates, and returns the reply if that completes it. */
+  private @Nullable Reply addValue(
+      Reply value, int contentBytes, @Nullable RespVersion packingVersion) {
     Reply completed = value;
+    long completedBytes =
+        PackedReplies.OVERHEAD_BYTES + (long) Math.max(contentBytes, reader.getLineLength());
+    heapBytes += completedBytes;
+ // A run must not copy a packed aggregate, so those around one are packed too.
+ boolean isPacked = false;
     for (Aggregate parent; (parent = openAggregates.peek()) != null; openAggregates.pop()) {
-      parent.elements().add(completed);
-      if (parent.elements().size() < parent.elementCount()) {
+      parent.unpackedElements.add(completed);
+      parent.unpackedBytes += completedBytes;
+      boolean isComplete = --parent.remainingCount == 0;
+      if (packingVersion != null
+          && !isPush
+          && (isPacked || parent.unpackedBytes >= MAX_UNPACKED_BYTES || (isComplete && parent.packedElements != null))) {
+        heapBytes += parent.packElements(packingVersion);
+      }
+      if (!isComplete) {
         return null;
       }
       completed = parent.toReply();
+ isPacked = parent.packedElements != null;
+      completedBytes = PackedReplies.OVERHEAD_BYTES + parent.getHeapBytes();
+      heapBytes += PackedReplies.OVERHEAD_BYTES;
     }
     return completed;
   }
@@ -121,8 +250,7 @@ public final class ReplyDecoder {
       return Reply.NULL_ARRAY;
     }
     int elementCount = type == '%' ? 2 * length : length;
-    List<Reply> elements = new ArrayList<>(Math.min(elementCount, INITIAL_ELEMENT_CAPACITY));
-    Aggregate aggregate = new Aggregate(type, elementCount, elements);
+    Aggregate aggregate = new Aggregate(type, elementCount);
     if (elementCount == 0) {
       return aggregate.toReply();
     }

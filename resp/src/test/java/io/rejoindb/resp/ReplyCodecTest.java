@@ -1,5 +1,7 @@
 package io.rejoindb.resp;
 
+import java.util.Collections;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,6 +63,51 @@ class ReplyCodecTest {
     encoded[index % encoded.length] = value;
     assertThat(decodeOrDescribeError(encoded, 1))
         .isEqualTo(decodeOrDescribeError(encoded, encoded.length));
+  }
+
+  @Property(tries = 100, seed = "1")
+  void packedReplyEqualsTheReplyAndTakesAboutItsEncodedSize(
+      @ForAll("replies") Reply element, @ForAll @IntRange(min = 7, max = 9_000) int fragmentSize) {
+    Reply many = Reply.array(Collections.nCopies(2_000, element));
+    Reply reply = Reply.array(Reply.OK, many, Reply.bulk(new byte[600]), Reply.array(many), Reply.bulk(new byte[70_000]));
+    byte[] encoded = encode(reply, RespVersion.RESP3);
+    ReplyDecoder decoder = new ReplyDecoder();
+
+    List<Reply> decoded =
+        Fragments.decodeAll(
+            encoded, fragmentSize, in -> decoder.decode(in, RespVersion.RESP3, bytes -> true));
+
+    assertThat(decoded).containsExactly(reply);
+    PackedReplies packed = (PackedReplies) ((Reply.Array) decoded.get(0)).elements();
+    assertThat(packed.getHeapBytes()).isBetween((long) encoded.length - 200, encoded.length * 9L / 8);
+    assertThat(PackedReplies.mapElements(packed, (index, each) -> index == 0 ? Reply.NULL : each))
+        .startsWith(Reply.NULL, many)
+        .hasSameSizeAs(packed);
+    assertThat(PackedReplies.concatenate(List.of(List.of(many), packed)))
+        .startsWith(many, Reply.OK, many)
+        .hasSize(packed.size() + 1);
+  }
+
+  @Property(tries = 200, seed = "1")
+  void replyBeyondItsMemoryIsSkippedUpToTheNextReply(
+      @ForAll("replies") Reply element,
+      @ForAll @IntRange(min = 1, max = 9_000) int fragmentSize,
+      @ForAll @IntRange(max = 90_000) int maxBytes) {
+    Reply reply =
+        Reply.map(
+            Reply.array(Collections.nCopies(300, element)),
+            Reply.array(Reply.bulk(new byte[100_000]), element));
+    byte[] encoded = encode(Reply.array(reply, element), RespVersion.RESP3);
+    byte[] bothReplies = Arrays.copyOfRange(encoded, "*2\r\n".length(), encoded.length);
+    ReplyDecoder decoder = new ReplyDecoder();
+
+    List<Reply> decoded =
+        Fragments.decodeAll(
+            bothReplies,
+            fragmentSize,
+            in -> decoder.decode(in, RespVersion.RESP3, bytes -> bytes <= maxBytes));
+
+    assertThat(decoded).containsExactly(Reply.NULL, element);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.rejoindb.acceptance.gateway;
 
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.commands.spec.CommandSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -151,10 +155,7 @@ class GatewayProcessTest {
 
   @Test
   void clientsThatDoNotReadExhaustNoMemoryAndGetAllRepliesLater() throws Exception {
-    Launcher launcher =
-        Launchers.createWithSetup(
-            clusters.createDirectory(), "[ \"$1\" != gateway ] || export REJOINDB_MEMORY=512MiB");
-    ServerProcess gateway = startCluster(1, launcher).startGateway("--threads=1");
+    ServerProcess gateway = startCluster(1, createSmallGatewayLauncher()).startGateway("--threads=1");
     TextConnection client = connect(gateway);
     int keyCount = 100;
     String padding = "x".repeat(1 << 20);
@@ -188,6 +189,68 @@ class GatewayProcessTest {
     for (int index = 0; index < keyCount; index++) {
       assertThat(client.readReply()).startsWith(index + "x");
     }
+  }
+
+  /** Stalled readers, split commands or abandoned writes alone would take more than the heap if they were not counted. */
+  @Test
+  void noMixOfRequestsExhaustsTheHeapAndAllMemoryReturns() throws Exception {
+    LocalCluster cluster = startCluster(1, createSmallGatewayLauncher());
+    ServerProcess gateway = cluster.startGateway("--threads=2", "--timeout=1m");
+    TextConnection client = connect(gateway);
+    for (int count = 0; count < 7; count++) {
+      client.call("RPUSH a" + " x".repeat(100_000));
+    }
+    assertThat(client.call("LRANGE a 0 -1")).hasSize(3 * 700_000);
+    client.call("SET a " + "x".repeat(8 << 20));
+    List<TextConnection> stalledClients = new ArrayList<>();
+    while (stalledClients.size() < 40) {
+      stalledClients.add(connect(gateway));
+      stalledClients.getLast().send("GET a");
+    }
+    assertThat(client.call("EXISTS a")).isEqualTo("1");
+    cluster.killAll();
+    for (TextConnection stalledClient : stalledClients) {
+      stalledClient.close();
+    }
+    waitUntilNothingIsBuffered(gateway);
+
+    String keys = IntStream.range(0, 10_000).mapToObj(index -> " " + index).collect(joining());
+    for (CommandSpec spec : CommandSpecs.getAll()) {
+      if (spec.getDistribution().name().startsWith("SPLIT")) {
+        sendAndClose(gateway, 150, spec.getName() + keys);
+      }
+    }
+    for (int round = 0; round < 8; round++) {
+      sendAndClose(gateway, 40, "SET b " + "x".repeat(1 << 20));
+    }
+    assertThat(client.call("PING")).isEqualTo("PONG");
+  }
+
+  private static void sendAndClose(ServerProcess gateway, int connectionCount, String command)
+      throws Exception {
+    for (int count = 0; count < connectionCount; count++) {
+      try (TextConnection client = new TextConnection(gateway)) {
+        client.send(command);
+      }
+    }
+    waitUntilNothingIsBuffered(gateway);
+  }
+
+  
+
+  private static void waitUntilNothingIsBuffered(ServerProcess gateway) throws Exception {
+    Conditions.waitUntil(
+        "the end of all connections but one, and of their reservations",
+        () -> {
+          String metrics = fetchPage(gateway, "/metrics").body();
+          return metrics.contains("gateway_connections{role=\"gateway\"} 1.0")
+              && metrics.contains("gateway_buffered_bytes{role=\"gateway\"} 0.0");
+        });
+  }
+
+  private Launcher createSmallGatewayLauncher() throws IOException {
+    return Launchers.createWithSetup(
+        clusters.createDirectory(), "[ \"$1\" != gateway ] || export REJOINDB_MEMORY=512MiB");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.rejoindb.commands.namespace;
 
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.resp.Reply;
 import java.util.List;
@@ -20,9 +21,7 @@ public record KeyedCommand(CommandSpec spec, byte[][] words, UnaryOperator<Reply
   public static Reply mapReplies(List<UnaryOperator<Reply>> mappers, Reply reply) {
     return reply instanceof Reply.Array(List<Reply> replies)
         ? Reply.array(
-            IntStream.range(0, replies.size())
-                .mapToObj(index -> mappers.get(index).apply(replies.get(index)))
-                .toList())
+            PackedReplies.mapElements(replies, (index, each) -> mappers.get(index).apply(each)))
         : reply;
   }
 }

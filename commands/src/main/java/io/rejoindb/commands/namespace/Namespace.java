@@ -1,6 +1,7 @@
 package io.rejoindb.commands.namespace;
 
 import static io.rejoindb.commands.syntax.NamespaceSyntax.NAME;
+import io.rejoindb.resp.PackedReplies;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.commands.spec.CommandFlag;
@@ -100,7 +101,7 @@ public final class Namespace {
   }
 
   public List<Reply> removePrefixes(List<Reply> keys) {
-    return keys.stream().map(this::removePrefix).toList();
+    return PackedReplies.mapElements(keys, (_, key) -> removePrefix(key));
   }
 
   /** Puts every key of a command, and of those that it runs, into this database. */
@@ -237,11 +238,7 @@ public final class Namespace {
       return reply;
     }
     List<Reply> rows =
-        ((Reply.Array) fields.get(1))
-            .elements().stream()
-                .map(row -> ((Reply.Array) row).elements())
-                .map(row -> Reply.array(removePrefix(row.get(0)), row.get(1), row.get(2)))
-                .toList();
+        PackedReplies.mapElements(((Reply.Array) fields.get(1)).elements(), (_, row) -> mapPopReply(row));
     return Reply.array(removePrefix(fields.get(0)), Reply.array(rows));
   }
 }

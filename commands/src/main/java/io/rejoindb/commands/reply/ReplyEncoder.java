@@ -1,5 +1,6 @@
 package io.rejoindb.commands.reply;
 
+import io.rejoindb.resp.PackedReplies;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -160,9 +161,10 @@ public final class ReplyEncoder {
   }
 
   private void beginElements(List<Reply> elements) {
-    if (!elements.isEmpty()) {
-      Iterator<Reply> iterator = elements.iterator();
-      aggregates.push(new OpenAggregate(_ -> iterator.next(), elements.size()));
+    List<Reply> parts = elements instanceof PackedReplies packed ? packed.listParts(version) : elements;
+    if (!parts.isEmpty()) {
+      Iterator<Reply> iterator = parts.iterator();
+      aggregates.push(new OpenAggregate(_ -> iterator.next(), parts.size()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.commands.reply;
 
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.feed.PackedFields;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class ReplySizes {
   }
 
   private static long estimateElements(List<Reply> elements) {
+    if (elements instanceof PackedReplies packed) {
+      return addOverhead(packed.getHeapBytes());
+    }
     long bytes = 0;
     for (Reply element : elements) {
       bytes += estimateHeapBytes(element);

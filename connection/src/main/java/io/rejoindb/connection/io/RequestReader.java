@@ -83,7 +83,8 @@ public final class RequestReader implements PendingInput {
     return reservation.getBytes();
   }
 
-  public boolean isWaitingForMemory() {
+  @Override
+ public boolean isWaitingForMemory() {
     return reservation.isWaiting();
   }
 

@@ -39,7 +39,8 @@ public class Exchange {
   private CommandId command = CommandId.UNKNOWN;
   private long arrivalNanos;
   private @Nullable Reservation reservation;
-  private long localReplyBytes;
+  private @Nullable Reservation replyReservation;
+ private long localReplyBytes;
   private boolean isRefusal;
   private boolean isOrdered = true;
   private boolean isBarrier;
@@ -113,6 +114,14 @@ public class Exchange {
   public final void release() {
     releaseMemory(requireNonNull(reservation));
     reservation = null;
+    releaseReplyReservation();
+  }
+
+  private void releaseReplyReservation() {
+    if (replyReservation != null) {
+      replyReservation.release();
+      replyReservation = null;
+    }
   }
 
   /** Releases {@code memory}, as soon as no other thread uses the command. */
@@ -177,10 +186,15 @@ public class Exchange {
   /**
    * Like {@link #setReply}, for the reply of another process. It is kept whatever the budget, since
    * the command may have had an effect, and passes through the mapper of a transaction.
+ *
+ * @param replyMemory the reservation of {@code dataReply}, which this exchange takes over; or null
    */
-  public final void setReceivedReply(Reply dataReply) {
-    if (reservation != null) {
-      localReplyBytes = ReplySizes.estimateHeapBytes(dataReply);
+  public final void setReceivedReply(Reply dataReply, @Nullable Reservation replyMemory) {
+    replyReservation = replyMemory;
+    if (reservation == null) {
+      releaseReplyReservation();
+    } else {
+      localReplyBytes = replyMemory == null ? ReplySizes.estimateHeapBytes(dataReply) : 0;
       reservation.forceResize(Math.max(reservation.getBytes(), localReplyBytes));
       reply = mapReply(dataReply);
     }

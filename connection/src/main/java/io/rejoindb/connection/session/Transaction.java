@@ -210,6 +210,9 @@ public final class Transaction<C> {
     if (!(execReply instanceof Reply.Array(List<Reply> dataReplies))) {
       return execReply;
     }
+    if (dataReplies.size() == commands.size()) {
+      return execReply; // Copying the elements of a large reply would decode them.
+    }
     Iterator<Reply> remainingReplies = dataReplies.iterator();
     List<Reply> replies = new ArrayList<>(commands.size());
     for (QueuedCommand<C> command : commands) {

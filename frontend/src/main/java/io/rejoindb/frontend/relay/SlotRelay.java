@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.relay;
 
+import io.rejoindb.platform.memory.Reservation;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
@@ -109,7 +110,7 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
           new Sequencer(
               new NettyTaskLoop(getEventLoop()),
               new SequencerClient(),
-              connection.getSession().getMemory().replies().createReservation(),
+              connection.getSession().getMemory().replies(),
               relayEngines.getSettings().sequencing());
     }
     unanswered.put(exchange.getSequenceNumber(), exchange);
@@ -118,7 +119,7 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
     sequencer.addRequest(
         requireNonNull(planRequest(request)),
         getEngines().getUpstream(findCredential(), exchange.getVersion()),
-        reply -> completeRequest(exchange, reply));
+        (reply, memory) -> completeRequest(exchange, reply, memory));
   }
 
   @Override
@@ -153,8 +154,11 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
     }
   }
 
-  private void completeRequest(RecordExchange exchange, Reply reply) {
+  private void completeRequest(RecordExchange exchange, Reply reply, @Nullable Reservation memory) {
     Request request = exchange.getRequest();
+    if (memory != null) {
+      memory.transferTo(request.getReplyMemory().getResources().getReservation(), memory.getBytes());
+    }
     unanswered.remove(exchange.getSequenceNumber());
     unansweredCountsBySlot.compute(request.getKeySlot(), (_, n) -> n == 1 ? null : n - 1);
     sequencer = unanswered.isEmpty() ? null : sequencer;

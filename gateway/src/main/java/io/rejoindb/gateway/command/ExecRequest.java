@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.command;
 
+import io.rejoindb.gateway.ordering.Failures;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.client.SlotKeys;
@@ -41,8 +42,13 @@ final class ExecRequest extends ClientRequest {
 
   @Override
   protected void start() {
-    if (watchedKeys.hasFailed()) {
-      complete(Reply.error(WatchedKeys.FAILURE_MESSAGE));
+    Reply refusal = watchedKeys.findExecRefusal(isWrite);
+    if (refusal != null) {
+      if (Failures.isFailure(refusal)) {
+        refuseWrite(slot, refusal, this::complete);
+      } else {
+        complete(refusal);
+      }
       return;
     }
     List<byte[]> words = new ArrayList<>();

@@ -47,7 +47,12 @@ final class IndexRequest extends ClientRequest {
   }
 
   @Override
-  protected void start() {
+ protected boolean acceptsPackedReplies() {
+ return false;
+ }
+
+ @Override
+ protected void start() {
     SearchRouter router = new SearchRouter(new Transport(), namespace, this::complete);
     try {
       switch (spec.getName()) {

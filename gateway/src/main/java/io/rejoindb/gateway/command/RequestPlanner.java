@@ -34,6 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class RequestPlanner {
   private static final Set<String> FLUSH_MODES = Set.of("SYNC", "ASYNC");
 
+  /** The heap of a {@link SlotCommand} with its queue and its call, beyond that of an exchange. */
+  private static final int SLOT_COMMAND_BYTES = 512;
+
+  /** A key's positions in a split command, and its reply; or its copy's header in a namespace. */
+  private static final int KEY_OVERHEAD_BYTES = 96;
+
   private final RandomGenerator random;
   private final MessageHub messageHub;
   private @Nullable Namespace namespace;
@@ -79,6 +85,25 @@ public final class RequestPlanner {
     return new SplitRequest(spec, command.words());
   }
 
+  /** Returns the heap that the request for {@code words} takes beside them. They may be invalid. */
+  public long estimatePlanBytes(byte[][] words) {
+    CommandSpec spec = words.length > 2 ? CommandSpecs.find(words[0]) : null;
+    if (spec == null
+        || (namespace == null && spec.getDistribution() == Distribution.SINGLE_SLOT)
+        || spec.validate(words) != null) {
+      return SLOT_COMMAND_BYTES;
+    }
+    List<byte[]> keys = spec.listKeys(words);
+    long keyBytes = (long) KEY_OVERHEAD_BYTES * keys.size();
+    if (namespace == null) {
+      return keyBytes + (long) SLOT_COMMAND_BYTES * Math.clamp(keys.size(), 1, HashSlots.SLOT_COUNT);
+    }
+    for (byte[] key : keys) {
+      keyBytes += namespace.getName().length() + key.length;
+    }
+    return SLOT_COMMAND_BYTES + keyBytes;
+  }
+
   /** Plans a command with {@link Distribution#INDEXES}, whose reply depends on {@code version}. */
   public ClientRequest planIndexCommand(
       CommandSpec spec, byte[][] words, RespVersion version, CatalogCache catalogCache) {
@@ -109,7 +134,7 @@ public final class RequestPlanner {
   /** Plans {@code EXEC}. Returns null if there is no command to run and no key to check. */
   public @Nullable ClientRequest planTransaction(List<Invocation> invocations) {
     WatchedKeys watched = watchedKeys == null ? new WatchedKeys() : watchedKeys;
-    watched.checkNotFailed();
+    watched.checkNotRejected();
     List<KeyedCommand> commands =
         invocations.stream().map(each -> rewriteCommand(each.spec(), each.words())).toList();
     int slot = watched.getSlot();

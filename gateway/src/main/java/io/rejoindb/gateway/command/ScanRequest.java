@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.command;
 
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
@@ -16,7 +17,7 @@ final class ScanRequest extends ClientRequest {
   private static final int MAX_CALL_COUNT = 64;
 
   private final List<byte[]> options;
-  private final List<Reply> keys = new ArrayList<>();
+  private List<Reply> keys = List.of();
   private long requestedCount = DEFAULT_COUNT;
   private long cursor;
   private int callCount;
@@ -67,7 +68,7 @@ final class ScanRequest extends ClientRequest {
       return;
     }
     ScanPage page = ScanPage.parseReply(reply);
-    keys.addAll(page.keys());
+    keys = PackedReplies.concatenate(List.of(keys, page.keys()));
     cursor = page.cursor();
     if (cursor != 0
         && keys.size() < requestedCount

@@ -1,5 +1,7 @@
 package io.rejoindb.gateway.command;
 
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.gateway.ordering.Failures;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.commands.spec.CommandSpec;
@@ -18,7 +20,8 @@ import java.util.Map;
  * state for it.
  */
 final class WatchedKeys {
-  static final String FAILURE_MESSAGE = "EXECABORT Transaction discarded because WATCH has failed.";
+  private static final String FAILURE_MESSAGE = "EXECABORT Transaction discarded because WATCH has failed.";
+  private static final Reply NOT_APPLIED = Failures.createNotApplied("the transaction was discarded because WATCH has failed");
 
   private static final byte[] READ_STAMPS = encodeWord("RJ.WATCH");
   private static final byte[] CONDITION = encodeWord("WATCH");
@@ -33,7 +36,11 @@ final class WatchedKeys {
   private int slot = CommandSpec.NO_SLOT;
   private long sizeBytes;
   private int pendingCount;
-  private boolean hasFailed;
+  /** The error of the latest {@code WATCH} that has failed. */
+  private @Nullable Reply error;
+
+  /** Whether a {@code WATCH} has started over after {@link #error}, with no key being watched. */
+  private boolean hasRestarted;
 
   int getSlot() {
     return slot;
@@ -47,13 +54,21 @@ final class WatchedKeys {
     return pendingCount > 0;
   }
 
-  /** Returns whether a {@code WATCH} got an error, so that its keys are not protected. */
-  boolean hasFailed() {
-    return hasFailed;
+  /**
+   * Returns the reply to an {@code EXEC} that must not run, because the keys of a failed {@code
+   * WATCH} are not protected; or null.
+   */
+  @Nullable Reply findExecRefusal(boolean isWrite) {
+    if (error == null) {
+      // A library may have passed the connection on without UNWATCH, and repeats after a conflict.
+      return hasRestarted ? Reply.NULL_ARRAY : null;
+    }
+    return isWrite && Failures.isFailure(error) ? NOT_APPLIED : Reply.error(FAILURE_MESSAGE);
   }
 
-  void checkNotFailed() {
-    if (hasFailed) {
+  /** Throws if a {@code WATCH} was invalid, as opposed to one that its group could not answer. */
+  void checkNotRejected() {
+    if (error != null && !Failures.isFailure(error)) {
       throw new CommandException(FAILURE_MESSAGE);
     }
   }
@@ -69,13 +84,17 @@ final class WatchedKeys {
 
   /** Returns the request for {@code WATCH key...}, whose stored keys are in {@code keySlot}. */
   ClientRequest planWatch(byte[][] words, int keySlot, long addedBytes) {
+    if (error != null && conditionsByKey.isEmpty() && !isPending()) {
+      error = null;
+      hasRestarted = true;
+      slot = CommandSpec.NO_SLOT;
+      sizeBytes = 0;
+    }
     if (keySlot == CommandSpec.CROSS_SLOT || (slot != CommandSpec.NO_SLOT && slot != keySlot)) {
-      hasFailed = true;
-      throw RequestPlanner.createCrossSlotError();
+      throw recordRejection(RequestPlanner.createCrossSlotError());
     }
     if (sizeBytes + addedBytes > MAX_SIZE_BYTES) {
-      hasFailed = true;
-      throw new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes");
+      throw recordRejection(new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes"));
     }
     slot = keySlot;
     sizeBytes += addedBytes;
@@ -91,11 +110,16 @@ final class WatchedKeys {
     conditionsByKey.values().forEach(words::addAll);
   }
 
+  private CommandException recordRejection(CommandException rejection) {
+    error = rejection.toReply();
+    return rejection;
+  }
+
   private Reply addStamps(byte[][] words, Reply reply) {
     pendingCount--;
     if (!(reply instanceof Reply.Array(List<Reply> stamps))) {
-      hasFailed = true;
-      return reply;
+      error = reply;
+ return reply;
     }
     for (int index = 1; index < words.length; index++) {
       byte[] stamp = ((Reply.Bulk) stamps.get(index - 1)).toBytes();

@@ -29,10 +29,12 @@ public abstract class ClientRequest {
   // Written by the Sequencer.
   @Nullable Sequencer sequencer;
   @Nullable Upstream upstream;
-  @Nullable Consumer<Reply> replyConsumer;
-  @Nullable Reply reply;
+  Sequencer.@Nullable ReplyConsumer replyConsumer;
+ @Nullable Reply reply;
   long sequenceNumber;
+  // Written by the ReplyBudget.
   long heldReplyBytes;
+  long expectedReplyBytes;
 
   protected ClientRequest(int scope) {
     this.scope = scope;
@@ -62,10 +64,23 @@ public abstract class ClientRequest {
     return false;
   }
 
+  /** Returns false if the request keeps objects for the elements of a reply. */
+  protected boolean acceptsPackedReplies() {
+    return true;
+  }
+
   /** Queues a command. {@code replyConsumer} runs once, and never within this call. */
   protected final void sendCommand(
       int slot, SlotCommand.Kind kind, byte[][] words, Consumer<Reply> replyConsumer) {
     getSequencer().addCommand(new SlotCommand(this, slot, kind, words, replyConsumer));
+  }
+
+  /** Like {@link #sendCommand}, for a write that fails with {@code error} when its turn comes. */
+  protected final void refuseWrite(int slot, Reply error, Consumer<Reply> replyConsumer) {
+    SlotCommand command =
+        new SlotCommand(this, slot, SlotCommand.Kind.UNBATCHED_WRITE, new byte[0][], replyConsumer);
+    command.refusal = error;
+    getSequencer().addCommand(command);
   }
 
   /** Ends the request, whose commands must all have their replies. */

@@ -1,5 +1,10 @@
 package io.rejoindb.gateway.ordering;
 
+import io.rejoindb.platform.concurrent.TaskLoop.ScheduledTask;
+import io.rejoindb.client.ReservingListener;
+import io.rejoindb.platform.memory.MemoryAccount;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.IntObjectHashMap;
@@ -28,8 +33,8 @@ import java.util.function.Consumer;
  * names. Once a write has failed, no later write to its slot is sent.
  *
  * <p><b>Memory.</b> The connections to the replicas are shared, so their replies are read whether
- * or not this client reads its own. Calls therefore stop while too many reply bytes are held, and a
- * reply that does not fit is dropped and requested again. That is safe, because nothing later was
+ * or not this client reads its own. Calls therefore stop while too many reply bytes are held. A
+ * reply that does not fit is skipped, and requested again once its size is reserved. That is safe, because nothing later was
  * sent to its slot, and a write keeps its token.
  */
 public final class Sequencer {
@@ -43,6 +48,16 @@ public final class Sequencer {
 
     /** Must close the connection, whose requests may be in any state. */
     void onFailure(RuntimeException failure);
+  }
+
+  /** Takes the reply of a request. */
+  public interface ReplyConsumer {
+    /**
+     * Must release {@code memory} once {@code reply} is encoded or discarded.
+     *
+     * @param memory the reservation of {@code reply}, or null for a small one
+     */
+    void acceptReply(Reply reply, @Nullable Reservation memory);
   }
 
   /**
@@ -64,6 +79,12 @@ public final class Sequencer {
   /** A reply of up to this size is kept whatever the budget. The limits on requests bound these. */
   private static final int SMALL_REPLY_BYTES = 256;
 
+ /** The same for an error. Only a script's own, or one that quotes an argument, is longer. */
+ private static final int SMALL_ERROR_BYTES = 1 << 10;
+
+  /** Longer than a stalled client can keep memory that others wait for. */
+  private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final Reply STOPPED_WRITE =
       Failures.createNotApplied(
           "an earlier write of this connection has failed; send both again on a new connection");
@@ -78,15 +99,14 @@ public final class Sequencer {
   private static final Reply CANCELED = Failures.createNotApplied("the connection is closing");
   private static final Reply CANCELED_WRITE =
       Failures.createUnknownOutcome("the connection is closing");
-  private static final Reply LOST_WRITE_REPLY =
-      Failures.createUnknownOutcome("the gateway has no memory for the reply");
+  
 
   private static final Comparator<SlotQueue> OLDEST_FIRST =
       Comparator.comparingLong(queue -> queue.getFirst().request.sequenceNumber);
 
   private final TaskLoop loop;
   private final Client client;
-  private final Reservation replyReservation;
+  private final ReplyBudget budget;
   private final Options options;
   private final Runnable advanceTask = this::runScheduledAdvance;
 
@@ -119,22 +139,29 @@ public final class Sequencer {
 
   private int callCount;
   private int callLimit = INITIAL_CALL_LIMIT;
-  private long heldReplyBytes;
+  /** Runs while a dropped read waits for memory. */
+  private @Nullable ScheduledTask memoryTimer;
+
+  /** Since when the client has been waiting without getting a reply, if {@link #isStalled}. */
+  private long stallStartNanos;
+
+  private boolean isStalled;
+  private boolean hasInputEnded;
   private boolean isAdvancing;
   private boolean isAdvanceScheduled;
   private boolean hasIndependentWrites;
   private boolean isCanceled;
   private boolean isFinishing;
 
-  public Sequencer(TaskLoop loop, Client client, Reservation replyReservation, Options options) {
+  public Sequencer(TaskLoop loop, Client client, MemoryAccount replyAccount, Options options) {
     this.loop = loop;
     this.client = client;
-    this.replyReservation = replyReservation;
+    budget = new ReplyBudget(replyAccount, options);
     this.options = options;
   }
 
   /** Queues {@code request} until {@link #advance}, so that a pipeline forms batches. */
-  public void addRequest(ClientRequest request, Upstream upstream, Consumer<Reply> replyConsumer) {
+  public void addRequest(ClientRequest request, Upstream upstream, ReplyConsumer replyConsumer) {
     request.sequencer = this;
     request.upstream = upstream;
     request.replyConsumer = replyConsumer;
@@ -178,8 +205,12 @@ public final class Sequencer {
     } finally {
       isAdvancing = false;
     }
+    budget.updateReservation();
     if (hasDelivered) {
-      replyReservation.forceResize(heldReplyBytes);
+      isStalled = false;
+      if (hasInputEnded) {
+        recordStall();
+      }
       client.onProgress();
     }
   }
@@ -202,6 +233,7 @@ public final class Sequencer {
   /** Answers all requests at once: with an error, unless their replies have arrived. */
   public void cancelRequests() {
     isCanceled = true;
+ endMemoryWait();
     for (SlotQueue queue : List.copyOf(queuesBySlot.values())) {
       Upstream.Call call = queue.call;
       if (call != null) {
@@ -212,19 +244,39 @@ public final class Sequencer {
     advance();
   }
 
+  /** Records that the client waits for the reply to a request that may not have been added yet. */
+  public void recordStall() {
+    if (!isStalled) {
+      isStalled = true;
+      stallStartNanos = loop.getNanos();
+    }
+  }
+
+  /** Records that the client awaits no reply. */
+  public void endStall() {
+    isStalled = hasInputEnded;
+  }
+
   /**
-   * Cancels all requests once a call has waited for {@code timeoutNanos}. A client that has closed
-   * its socket after a timeout of its own repeats the command elsewhere, so this one must not be
-   * applied much later. One that has only finished sending still gets its replies.
+   * Is called at the end of the input. Cancels all requests, also later ones, once a call or the
+   * client has waited for {@code timeoutNanos}. A client that has closed its socket after a timeout
+   * of its own repeats the command elsewhere, so this one must not be applied much later. One that
+   * has only finished sending still gets its replies.
    */
   public void cancelRequestsIfSlow(long timeoutNanos) {
-    long waitNanos = 0;
+    hasInputEnded = true;
+    recordStall();
+    if (!client.canAcceptReply()) {
+      // The replies wait for the client, which may resume reading until the next check.
+      stallStartNanos = loop.getNanos() + timeoutNanos;
+    }
+    long waitNanos = Math.max(0, loop.getNanos() - stallStartNanos);
     for (SlotQueue queue : queuesBySlot.values()) {
       waitNanos = Math.max(waitNanos, queue.call == null ? 0 : loop.getNanos() - queue.sentNanos);
     }
     if (waitNanos >= timeoutNanos) {
       cancelRequests();
-    } else if (!isIdle()) {
+    } else if (!isCanceled) {
       loop.scheduleTask(timeoutNanos - waitNanos, () -> cancelRequestsIfSlow(timeoutNanos));
     }
   }
@@ -254,8 +306,7 @@ public final class Sequencer {
   }
 
   void setHeldBytes(ClientRequest request, long byteCount) {
-    heldReplyBytes += byteCount - request.heldReplyBytes;
-    request.heldReplyBytes = byteCount;
+    budget.setHeldBytes(request, byteCount);
   }
 
   void scheduleTask(long delayNanos, Runnable task) {
@@ -276,8 +327,7 @@ public final class Sequencer {
     boolean hasDelivered = false;
     while (canDeliverReply()) {
       ClientRequest request = undelivered.remove();
-      setHeldBytes(request, 0);
-      requireNonNull(request.replyConsumer).accept(requireNonNull(request.reply));
+      requireNonNull(request.replyConsumer).acceptReply(requireNonNull(request.reply), budget.takeReservation(request));
       hasDelivered = true;
     }
     return hasDelivered;
@@ -343,6 +393,8 @@ public final class Sequencer {
       answerFirstCommand(queue, CANCELED);
     } else if (isStoppedWrite(command)) {
       answerFirstCommand(queue, STOPPED_WRITE);
+    } else if (command.refusal != null) {
+      answerFirstCommand(queue, command.refusal);
     } else if (queue.isFirstTooLarge()) {
       if (command.kind.isWrite) {
         stopWritesBehind(command);
@@ -363,9 +415,48 @@ public final class Sequencer {
   }
 
   private boolean canSend(SlotQueue queue) {
+    if (queue.droppedCall != null) {
+      boolean isDue = isOldest(queue) && client.canAcceptReply();
+      if (isCanceled || !isDue) {
+        endMemoryWait();
+        return isCanceled;
+      }
+      return callCount < callLimit && reserveDroppedReply(queue);
+    }
     return callCount < callLimit
-        && ((queue.droppedCall == null && heldReplyBytes < options.maxHeldReplyBytes)
-            || (isOldest(queue) && client.canAcceptReply()));
+        && (budget.hasCapacity() || (isOldest(queue) && client.canAcceptReply()));
+  }
+
+  /** The reply to a write may be all that is left of a value, so its wait has no timeout. */
+  private boolean reserveDroppedReply(SlotQueue queue) {
+    if (budget.reserveOrWait(queue, () -> loop.execute(advanceTask))) {
+      endMemoryWait();
+      return true;
+    }
+    if (memoryTimer == null && !queue.hasSentWrite) {
+      memoryTimer = loop.scheduleTask(MEMORY_TIMEOUT_NANOS, this::failDroppedReads);
+    }
+    return false;
+  }
+
+  private void endMemoryWait() {
+    budget.cancelWait();
+    if (memoryTimer != null) {
+      memoryTimer.cancel();
+      memoryTimer = null;
+    }
+  }
+
+  private void failDroppedReads() {
+    endMemoryWait();
+    for (SlotQueue queue : List.copyOf(readyQueues)) {
+      if (queue.droppedCall != null && !queue.hasSentWrite && isOldest(queue)) {
+        readyQueues.remove(queue);
+        queue.droppedCall = null;
+        finishCall(queue, OverloadErrors.NO_REPLY_MEMORY);
+      }
+    }
+    runScheduledAdvance();
   }
 
   private boolean isOldest(SlotQueue queue) {
@@ -380,7 +471,8 @@ public final class Sequencer {
 
   private void sendCall(SlotQueue queue) {
     Upstream.Call droppedCall = queue.droppedCall;
-    Consumer<Reply> callback = reply -> onReply(queue, reply);
+    ReservingListener callback = new CallListener(queue);
+ queue.exceedsReplyLimit = false;
     queue.droppedCall = null;
     queue.sentNanos = loop.getNanos();
     callCount++;
@@ -393,9 +485,10 @@ public final class Sequencer {
     }
   }
 
-  private void onReply(SlotQueue queue, Reply reply) {
+  /** {@code reply} is null if it was skipped. */
+  private void onCallEnded(SlotQueue queue, @Nullable Reply reply, long replyBytes) {
     try {
-      processReply(queue, reply);
+      processReply(queue, reply, replyBytes);
     } catch (RuntimeException failure) {
       client.onFailure(failure);
     }
@@ -406,26 +499,27 @@ public final class Sequencer {
     }
   }
 
-  private void processReply(SlotQueue queue, Reply reply) {
+  private void processReply(SlotQueue queue, @Nullable Reply reply, long replyBytes) {
     Upstream.Call call = queue.call;
+    boolean isReserved =
+        reply != null
+            && (replyBytes <= (reply instanceof Reply.SimpleError ? SMALL_ERROR_BYTES : SMALL_REPLY_BYTES)
+                || budget.tryReserve(queue, replyBytes, isOldest(queue)));
     endCall(queue);
-    long replyBytes = ReplySizes.estimateHeapBytes(reply);
     callLimit =
         Math.clamp(
             options.maxHeldReplyBytes / replyBytes, 1, Math.min(callLimit + 1, MAX_CALL_LIMIT));
-    if (replyBytes <= SMALL_REPLY_BYTES
-        || reply instanceof Reply.SimpleError
-        || tryReserveOptional(replyBytes)) {
+    if (reply != null && isReserved) {
       acceptReply(queue, reply);
-    } else if (isOldest(queue) && tryReserveRequired(replyBytes)) {
-      acceptReply(queue, reply);
-    } else if (!isOldest(queue)
-        || (queue.hasSentWrite && heldReplyBytes + replyBytes <= options.maxReplyBytes)) {
-      // The reply to a write may be all that is left of a value, so it waits for the budget.
-      queue.droppedCall = call;
-      requeue(queue);
+    } else if (queue.exceedsReplyLimit) {
+      String reason = "the reply exceeds the gateway's limit of " + options.maxReplyBytes + " bytes";
+      finishCall(
+          queue,
+          queue.hasSentWrite ? Failures.createUnknownOutcome(reason) : Reply.error("ERR " + reason));
     } else {
-      finishCall(queue, queue.hasSentWrite ? LOST_WRITE_REPLY : OverloadErrors.NO_REPLY_MEMORY);
+      queue.droppedCall = call;
+      queue.droppedReplyBytes = replyBytes;
+      requeue(queue);
     }
   }
 
@@ -438,20 +532,7 @@ public final class Sequencer {
     }
   }
 
-  private boolean tryReserveOptional(long replyBytes) {
-    return heldReplyBytes + replyBytes <= options.maxHeldReplyBytes
-        && replyReservation.tryResize(heldReplyBytes + replyBytes);
-  }
-
-  /** The reply is already in memory, so it cannot wait for the budget. */
-  private boolean tryReserveRequired(long replyBytes) {
-    if (heldReplyBytes + replyBytes <= options.maxReplyBytes
-        && replyReservation.resizeOrWait(heldReplyBytes + replyBytes, () -> {})) {
-      return true;
-    }
-    replyReservation.forceResize(heldReplyBytes);
-    return false;
-  }
+  
 
   private void acceptReply(SlotQueue queue, Reply reply) {
     Upstream upstream = queue.getUpstream();
@@ -514,14 +595,13 @@ public final class Sequencer {
     if (command.kind.isWrite && Failures.isFailure(reply)) {
       stoppedSlots.set(queue.slot);
     }
-    long replyBytes = ReplySizes.estimateHeapBytes(reply);
-    command.request.heldReplyBytes += replyBytes;
-    heldReplyBytes += replyBytes;
+    setHeldBytes(command.request, command.request.heldReplyBytes + ReplySizes.estimateHeapBytes(reply));
     command.replyConsumer.accept(reply);
   }
 
   private void endCall(SlotQueue queue) {
     queue.call = null;
+ budget.setExpectedBytes(queue, 0);
     callCount--;
   }
 
@@ -530,6 +610,35 @@ public final class Sequencer {
       queuesBySlot.remove(queue.slot);
     } else {
       readyQueues.add(queue);
+    }
+  }
+
+
+  private final class CallListener implements ReservingListener {
+    private final SlotQueue queue;
+
+    CallListener(SlotQueue queue) {
+      this.queue = queue;
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      onCallEnded(queue, reply, ReplySizes.estimateHeapBytes(reply));
+    }
+
+    @Override
+    public void onReplySkipped(long heapBytes) {
+      onCallEnded(queue, null, heapBytes);
+    }
+
+    @Override
+    public boolean tryReserveReply(long heapBytes) {
+      return budget.tryReserve(queue, heapBytes, isOldest(queue));
+    }
+
+    @Override
+    public boolean acceptsPackedReply() {
+      return queue.getFirst().request.acceptsPackedReplies();
     }
   }
 }

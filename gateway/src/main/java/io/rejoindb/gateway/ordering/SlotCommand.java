@@ -45,7 +45,10 @@ public final class SlotCommand {
   final byte[][] words;
   final Consumer<Reply> replyConsumer;
 
-  /** The next command in its {@link SlotQueue}. */
+  /** The reply of a command that is not to be sent. */
+ @Nullable Reply refusal;
+
+ /** The next command in its {@link SlotQueue}. */
   @Nullable SlotCommand next;
 
   SlotCommand(

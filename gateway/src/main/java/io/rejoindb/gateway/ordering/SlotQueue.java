@@ -39,6 +39,15 @@ final class SlotQueue {
   /** The latest call, if its reply did not fit in memory. It is repeated when it is the oldest. */
   Upstream.@Nullable Call droppedCall;
 
+  /** An estimate of the reply to {@link #droppedCall}. */
+  long droppedReplyBytes;
+
+  /** What the {@link ReplyBudget} has reserved for the reply to {@link #call}. */
+  long expectedReplyBytes;
+
+  /** Whether the reply to the latest call is too large, whatever memory is free. */
+  boolean exceedsReplyLimit;
+
   /** Whether the next call has only one command, because a batch has failed as a whole. */
   boolean isBatchingSuspended;
 

@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.ordering;
 
+import io.rejoindb.client.ReservingListener;
 import io.rejoindb.resp.Reply;
 import java.util.function.Consumer;
 
@@ -14,7 +15,7 @@ public interface Upstream {
     boolean cancel();
 
     /** Requests the reply to an answered call again. A write is not applied again. */
-    Call repeat(Consumer<Reply> callback);
+    Call repeat(ReservingListener callback);
   }
 
   /**
@@ -24,7 +25,7 @@ public interface Upstream {
    * @param callback runs in a later task. A call that has reached its timeout gets {@code
    *     NOTAPPLIED} or {@code UNKNOWNOUTCOME}.
    */
-  Call submitCall(byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback);
+  Call submitCall(byte[][] words, int slot, SlotCommand.Kind kind, ReservingListener callback);
 
   /** Returns the presumed owner of {@code slot}, or -1. A wrong hint costs only time. */
   int findGroupHint(int slot);

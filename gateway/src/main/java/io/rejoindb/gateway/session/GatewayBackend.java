@@ -82,7 +82,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
         new Sequencer(
             loop,
             new SequencerClient(),
-            session.getMemory().replies().createReservation(),
+            session.getMemory().replies(),
             settings.sequencing());
     drainer = new ConnectionDrainer(connection, loop);
   }
@@ -91,7 +91,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   public long computeSize(byte[][] arguments) {
     boolean isWatch = Arguments.equalsIgnoreCase(arguments[0], CommandSpecs.WATCH.getName());
     return Backend.super.computeSize(arguments)
-        + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
+        + planner.estimatePlanBytes(arguments) + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
   }
 
   @Override
@@ -174,6 +174,11 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
 
   @Override
   public void finishPasses() {
+    if (connection.getInput().isWaitingForMemory()) {
+      sequencer.recordStall();
+    } else if (sequencer.isIdle() && connection.getInput().isBetweenRequests()) {
+      sequencer.endStall();
+    }
     if (sequencer.hasStoppedWrites() || isStopping.getAsBoolean()) {
       drainer.closeWhenDrained();
     }

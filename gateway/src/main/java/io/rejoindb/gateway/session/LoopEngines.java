@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.client.ReservingListener;
 import io.rejoindb.client.CallHandle;
 import io.rejoindb.client.CatalogCache;
 import io.rejoindb.client.EngineFactory;
@@ -32,7 +33,7 @@ public final class LoopEngines {
     }
 
     @Override
-    public Upstream.Call repeat(Consumer<Reply> callback) {
+    public Upstream.Call repeat(ReservingListener callback) {
       return new EngineCall(handle.repeat(callback));
     }
   }
@@ -40,7 +41,7 @@ public final class LoopEngines {
   private record EngineUpstream(RoutingEngine engine) implements Upstream {
     @Override
     public Call submitCall(
-        byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback) {
+        byte[][] words, int slot, SlotCommand.Kind kind, ReservingListener callback) {
       return new EngineCall(
           kind.isQuick()
               ? engine.submit(words, slot, kind.isWrite(), callback)

@@ -1,5 +1,18 @@
 package io.rejoindb.gateway.ordering;
 
+import io.netty.buffer.Unpooled;
+import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.commands.spec.CommandFlag;
+import io.rejoindb.commands.spec.Distribution;
+import io.rejoindb.resp.ReplyDecoder;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
+import java.util.Collections;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.rejoindb.client.ReservingListener;
+import io.rejoindb.platform.memory.Reservation;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,7 +51,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripted replies to the calls of one connection. The simulator has the random cases. */
 class SequencerTest {
   private static final int MAX_HELD_BYTES = 10_000;
-  private static final int MAX_REPLY_BYTES = 100_000;
+  private static final int MAX_REPLY_BYTES = 200_000;
   private static final long TIMEOUT_NANOS = 1_000;
   private static final Reply ONE = Reply.integer(1);
   private static final Reply TIMED_OUT = Failures.createUnknownOutcome("timed out");
@@ -48,7 +61,8 @@ class SequencerTest {
       new RequestPlanner(null, new Random(0), MessageHub.createUnused());
   private final Environment environment = new Environment();
   private final List<Reply> replies = new ArrayList<>();
-  private Sequencer sequencer = createSequencer(CommandOrder.SLOT);
+  private final List<Reservation> unencodedReplies = new ArrayList<>();
+ private Sequencer sequencer = createSequencer(CommandOrder.SLOT);
 
   @Test
   void slotHasOneCallAndBatchesTheRestFromItsFirstUnansweredCommand() {
@@ -271,7 +285,7 @@ class SequencerTest {
     answerCall("GET a", huge);
     answerCall("GETDEL b", huge);
 
-    assertThat(replies.getFirst()).isEqualTo(OverloadErrors.NO_REPLY_MEMORY);
+    assertThat(replies.getFirst().toString()).contains("ERR the reply exceeds");
     assertThat(replies.getLast()).matches(Failures::isUnknownOutcome);
   }
 
@@ -295,6 +309,132 @@ class SequencerTest {
   }
 
   @Test
+  void skippedReplyIsRequestedAgainOnceItsMemoryIsReserved() {
+    Reservation overcommit = exhaustBudget();
+    sendPipeline("GET a");
+    ReservingListener listener = environment.callbacksByCall.remove("GET a");
+    assertThat(listener.tryReserveReply(MAX_REPLY_BYTES / 2)).isFalse();
+    listener.onReplySkipped(MAX_REPLY_BYTES / 2);
+    runTasks();
+    assertThat(listCalls()).isEmpty();
+
+    overcommit.release();
+    runTasks();
+    Reply large = Reply.bulk(new byte[MAX_REPLY_BYTES / 3]);
+    answerCall("again GET a", large);
+
+    assertThat(replies).containsExactly(large);
+    assertThat(budget.hasWaiters()).isFalse();
+  }
+
+  @Test
+  void readThatGetsNoMemoryFailsAfterATimeout() {
+    var _ = exhaustBudget();
+    sendPipeline("GET a");
+    answerCall("GET a", Reply.bulk(new byte[MAX_REPLY_BYTES / 2]));
+
+    passTime(TimeUnit.MINUTES.toNanos(1));
+
+    assertThat(replies).containsExactly(OverloadErrors.NO_REPLY_MEMORY);
+    assertThat(budget.hasWaiters()).isFalse();
+  }
+
+  /** The commands whose replies a gateway passes on, or merges with those of other groups. */
+  static Stream<String> listCommandsWithLargeReplies() {
+    Stream<String> singleSlotCommands =
+        CommandSpecs.getAll().stream()
+            .filter(spec -> spec.isSupported() && spec.getDistribution() == Distribution.SINGLE_SLOT)
+            .filter(spec -> spec.hasKeys() && !spec.hasFlag(CommandFlag.ROUTER_ONLY))
+            .filter(spec -> !spec.equals(CommandSpecs.WATCH) && !spec.getName().startsWith("xread"))
+            .map(spec -> spec.getName() + " 1 1 1 1 1 1");
+    return Stream.concat(
+        singleSlotCommands,
+        Stream.of("XREAD STREAMS a 0", "XREADGROUP GROUP g c STREAMS a >", "MULTI GET a", "KEYS *", "SCAN 0"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandsWithLargeReplies")
+  void replyStaysPackedAndReservedUntilItIsEncoded(String command) {
+    Reply elements = Reply.array(Collections.nCopies(8_000, Reply.bulk("x")));
+    Reply sent =
+        switch (command) {
+          case "MULTI GET a" -> Reply.array(elements);
+          case "KEYS *" -> Reply.array(Reply.bulk("0-16383"), elements);
+          case "SCAN 0" -> Reply.array(Reply.bulk("0"), elements);
+          default -> elements;
+        };
+    byte[] encoded = RespEncoder.encodeToBytes(sent, RespVersion.RESP2);
+    sendPipeline(command);
+    if (listCalls().size() > 1) {
+      answerCall(listCalls().iterator().next(), Reply.array(Reply.bulk("0-0"), Reply.array()));
+    }
+    String call = listCalls().iterator().next();
+    ReservingListener listener = environment.callbacksByCall.get(call);
+    environment.isEncodingReplies = false;
+
+    Reply received =
+        new ReplyDecoder()
+            .decode(Unpooled.wrappedBuffer(encoded), RespVersion.RESP2, listener::tryReserveReply);
+    assertThat(budget.getReservedBytes()).isGreaterThanOrEqualTo(encoded.length);
+    answerCall(call, received);
+
+    assertThat(ReplySizes.estimateHeapBytes(replies.getFirst()))
+        .isBetween(encoded.length - 100L, encoded.length * 9L / 8)
+        .isLessThanOrEqualTo(budget.getReservedBytes());
+    encodeReplies();
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void requestThatWaitedForMemoryIsNotSentAfterTheEndOfTheInput() {
+    sequencer.cancelRequestsIfSlow(TIMEOUT_NANOS);
+    passTime(TIMEOUT_NANOS);
+
+    sendPipeline("INCR a");
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies).singleElement().asString().contains("NOTAPPLIED");
+  }
+
+  @Test
+  void clientThatHasOnlyFinishedSendingGetsAllReplies() {
+    sendPipeline("INCR a");
+    sequencer.cancelRequestsIfSlow(TIMEOUT_NANOS);
+    for (int count = 0; count < 5; count++) {
+      passTime(TIMEOUT_NANOS / 2);
+      answerCall("INCR a", ONE);
+      sendPipeline("INCR a");
+    }
+
+    assertThat(replies).hasSize(5).containsOnly(ONE);
+  }
+
+  @Test
+  void writeBehindATransactionWhoseWatchWasNotAnsweredIsRefused() {
+    sendPipeline("WATCH a");
+    sendPipeline("MULTI INCR a");
+    sendPipeline("DECR a");
+
+    answerCall("RJ.WATCH a", Failures.createNotApplied("timed out"));
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies).hasSize(3).allMatch(Failures::isFailure);
+  }
+
+  @Test
+  void watchAfterAFailedOneTakesAnySlotAndItsTransactionHasAConflict() {
+    sendPipeline("WATCH a");
+    answerCall("RJ.WATCH a", Failures.createNotApplied("timed out"));
+
+    sendPipeline("WATCH b");
+    answerCall("RJ.WATCH b", Reply.array(Reply.bulk("stamp")));
+    sendPipeline("MULTI INCR b");
+
+    assertThat(listCalls()).isEmpty();
+    assertThat(replies).endsWith(Reply.OK, Reply.NULL_ARRAY);
+  }
+
+  @Test
   void cancellationAnswersEverythingAndSendsNothing() {
     sendPipeline("INCR a");
     sendPipeline("INCR a", "DBSIZE", "GET b");
@@ -311,26 +451,66 @@ class SequencerTest {
     return new Sequencer(
         environment,
         environment,
-        budget.openAccount(MemoryUse.REPLIES).createReservation(),
+        budget.openAccount(MemoryUse.REPLIES),
         new Sequencer.Options(order, MAX_HELD_BYTES, MAX_REPLY_BYTES, TIMEOUT_NANOS));
   }
 
   /** A command with the prefix {@code MULTI} is a transaction of its own. */
+  private static byte[][] encodeWords(String command) {
+    return Stream.of(command.split(" ", -1)).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
+  }
+
   private void sendPipeline(String... commands) {
     for (String command : commands) {
-      byte[][] words =
-          Stream.of(command.replaceFirst("^MULTI ", "").split(" ", -1))
-              .map(word -> word.getBytes(UTF_8))
-              .toArray(byte[][]::new);
+      byte[][] words = encodeWords(command.replaceFirst("^MULTI ", ""));
       CommandSpec spec = Objects.requireNonNull(CommandSpecs.find(words[0]));
       sequencer.addRequest(
           command.startsWith("MULTI ")
               ? planner.planTransaction(List.of(new Invocation(spec, words)))
               : planner.planCommand(spec, words),
           environment,
-          replies::add);
+          this::acceptReply);
     }
     sequencer.advance();
+  }
+
+  private void acceptReply(Reply reply, @Nullable Reservation memory) {
+    replies.add(reply);
+    if (memory != null) {
+      unencodedReplies.add(memory);
+    }
+    if (environment.isEncodingReplies) {
+      encodeReplies();
+    }
+  }
+
+  private void encodeReplies() {
+    unencodedReplies.forEach(Reservation::release);
+    unencodedReplies.clear();
+  }
+
+  /** Takes the pool and the overcommit. */
+  private Reservation exhaustBudget() {
+    budget.openAccount(MemoryUse.OUTPUT).createReservation().forceResize(budget.getLimitBytes());
+    Reservation overcommit = budget.openAccount(MemoryUse.REPLIES).createReservation();
+    assertThat(overcommit.resizeOrWait(MAX_REPLY_BYTES, () -> {})).isTrue();
+    return overcommit;
+  }
+
+  private void passTime(long nanos) {
+    environment.nanos += nanos;
+    for (Runnable task : List.copyOf(environment.dueNanosByTimer.keySet())) {
+      if (environment.dueNanosByTimer.get(task) <= environment.nanos) {
+        environment.dueNanosByTimer.remove(task);
+        task.run();
+      }
+    }
+  }
+
+  private void runTasks() {
+    while (!environment.tasks.isEmpty()) {
+      environment.tasks.remove().run();
+    }
   }
 
   private Set<String> listCalls() {
@@ -340,33 +520,33 @@ class SequencerTest {
   private void answerCall(String call, Reply reply) {
     assertThat(listCalls()).contains(call);
     environment.callbacksByCall.remove(call).accept(reply);
-    while (!environment.tasks.isEmpty()) {
-      environment.tasks.remove().run();
-    }
+ runTasks();
   }
 
   private static final class Environment implements TaskLoop, Upstream, Sequencer.Client {
-    final Map<String, Consumer<Reply>> callbacksByCall = new LinkedHashMap<>();
+    final Map<Runnable, Long> dueNanosByTimer = new LinkedHashMap<>();
+ final Map<String, ReservingListener> callbacksByCall = new LinkedHashMap<>();
     final Queue<Runnable> tasks = new ArrayDeque<>();
     boolean canAcceptReply = true;
+ boolean isEncodingReplies = true;
     long nanos;
 
     /** A call is named by its words, without the routing key of a batch. */
     @Override
     public Call submitCall(
-        byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> callback) {
+        byte[][] words, int slot, SlotCommand.Kind kind, ReservingListener callback) {
       String call =
           Stream.of(words)
               .map(word -> new String(word, UTF_8))
               .collect(Collectors.joining(" "))
               .replaceFirst("^(RJ.BATCH\\w*) \\d+", "$1");
-      if (!call.startsWith("EVAL")) {
+      if (!call.matches("(EVAL|XREAD).*|.* 1 1 1 1 1 1")) {
         assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
       }
       return startCall(call, kind.isWrite(), callback);
     }
 
-    private Call startCall(String call, boolean isWrite, Consumer<Reply> callback) {
+    private Call startCall(String call, boolean isWrite, ReservingListener callback) {
       assertThat(callbacksByCall.put(call, callback)).isNull();
       return new Call() {
         @Override
@@ -375,7 +555,7 @@ class SequencerTest {
         }
 
         @Override
-        public Call repeat(Consumer<Reply> nextCallback) {
+        public Call repeat(ReservingListener nextCallback) {
           return startCall("again " + call, isWrite, nextCallback);
         }
       };
@@ -398,7 +578,8 @@ class SequencerTest {
 
     @Override
     public ScheduledTask scheduleTask(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException("no test uses a timer");
+      dueNanosByTimer.put(task, nanos + delayNanos);
+ return () -> dueNanosByTimer.remove(task);
     }
 
     @Override

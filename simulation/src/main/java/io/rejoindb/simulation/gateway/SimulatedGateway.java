@@ -54,12 +54,14 @@ final class SimulatedGateway implements LoopHost, EngineHost {
   private final SimulatedEventLoop eventLoop;
   private final ConnectionContext context;
   private final ClientPort port;
+ private final boolean mayFailRequests;
   private @Nullable Object currentThread;
 
   SimulatedGateway(
       Environment environment, ReplicaNetwork network, GatewaySettings settings, Duration timeout) {
     this.environment = environment;
     this.network = network;
+ mayFailRequests = !timeout.equals(GatewayLoad.LONG_TIMEOUT);
     random = environment.random().fork();
     engineRandom = new Random(random.nextLong());
     eventLoop = new SimulatedEventLoop(this, random);
@@ -104,6 +106,12 @@ final class SimulatedGateway implements LoopHost, EngineHost {
               GatewayLoad.LONG_TIMEOUT));
     }
     return gateways;
+  }
+
+  /** Where no request may fail, the gateway knows that only the injected faults end servers. */
+  @Override
+  public boolean mayRequestEndServer() {
+    return mayFailRequests;
   }
 
   SimulatedChannel acceptConnection(SimulatedChannel.RemoteEnd client, int socketBufferBytes) {
