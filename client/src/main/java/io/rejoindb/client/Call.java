@@ -1,6 +1,5 @@
 package io.rejoindb.client;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
@@ -8,6 +7,7 @@ import io.rejoindb.resp.RespEncoder;
 import java.lang.System.Logger.Level;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,8 @@ final class Call<T> implements Request {
   private static final long WALL_CLOCK_TOLERANCE_MILLIS = 1_000;
 
   /** Loses its arguments when the call fails. */
- Command<T> command;
+  Command<T> command;
+
   final int slot;
   final long deadlineNanos;
   final long startNanos;
@@ -40,15 +41,16 @@ final class Call<T> implements Request {
   boolean isSlow;
 
   /** Is set before the submission of a call whose caller reserves the memory of its reply. */
- @Nullable ReservingListener reservingListener;
+  @Nullable ReservingListener reservingListener;
 
- // Written by PendingCalls, from the time at which the I/O thread takes the call.
+  // Written by PendingCalls, from the time at which the I/O thread takes the call.
   @Nullable PendingCalls pendingCalls;
   @Nullable Call<?> previousPending;
   @Nullable Call<?> nextPending;
 
   /** Null once the call is done. */
- private @Nullable Callback<? super T> callback;
+  private @Nullable Callback<? super T> callback;
+
   private final long deadlineMillis;
   private final @Nullable OwnerCheck ownerCheck;
 
@@ -275,7 +277,7 @@ final class Call<T> implements Request {
       case "NOTAPPLIED", "UNKNOWNOUTCOME" -> {
         ErrorReplyException cause = new ErrorReplyException(error);
         serverLoss = null;
- boolean isOverload = OverloadErrors.isOverload(error);
+        boolean isOverload = OverloadErrors.isOverload(error);
         if (isOverload && !hasAmbiguousAttempt) {
           // The server must look up a token that later ones have overtaken, but not a new one.
           token = command.token;

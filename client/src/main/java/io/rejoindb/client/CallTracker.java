@@ -15,9 +15,9 @@ final class CallTracker {
   private static final long MAX_DEADLINE_SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Removing the cancelled calls visits all queued ones, so it waits for this many. */
- private static final int MAX_CANCELLED_CALL_COUNT = 4_096;
+  private static final int MAX_CANCELLED_CALL_COUNT = 4_096;
 
- private final IoContext context;
+  private final IoContext context;
   private final Runnable callCollector;
   private final TopologyLoader topologyLoader;
   private final SlotRouter slotRouter;
@@ -33,7 +33,7 @@ final class CallTracker {
   private long nextDeadlineScanNanos;
 
   private int cancelledCallCount;
- private boolean isTickScheduled;
+  private boolean isTickScheduled;
 
   /** {@code callCollector} adds the calls that wait outside the loop, before all calls fail. */
   CallTracker(IoContext context, Supplier<LoadShedder> shedderFactory, Runnable callCollector) {
@@ -84,10 +84,10 @@ final class CallTracker {
   }
 
   void countCancellation() {
- cancelledCallCount++;
- }
+    cancelledCallCount++;
+  }
 
- void close() {
+  void close() {
     failAllCalls(CallQueue.CLOSED_REASON, null);
     slotRouter.getRouters().forEach(GroupRouter::close);
   }
@@ -117,7 +117,7 @@ final class CallTracker {
   }
 
   private void removeDoneCalls() {
- cancelledCallCount = 0;
+    cancelledCallCount = 0;
     awaitingTopology.removeDoneCalls();
     slotRouter.getRouters().forEach(GroupRouter::removeDoneCalls);
   }

@@ -1,6 +1,5 @@
 package io.rejoindb.client;
 
-import java.util.function.LongPredicate;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -47,7 +46,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
- private final LongPredicate memoryGate = this::tryReserveReply;
 
   /** The calls in {@link #unsent} and {@link #inFlight}, by {@link TrafficClass}. */
   private final int[] callCounts = new int[TrafficClass.values().length];
@@ -58,7 +56,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean wasEstablished;
   private boolean isClosed;
   private long lastProgressNanos;
- private long lastReadNanos;
+  private long lastReadNanos;
   private long handshakeEndNanos;
   private long lastElapsedReportNanos;
 
@@ -383,7 +381,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable Reply readReply(ByteBuf in) {
     boolean isPacking = inFlight.peek() instanceof Call<?> call && call.acceptsPackedReply();
     try {
-      return replyReader.readReply(in, isPacking ? context.settings().version() : null, memoryGate);
+      return replyReader.readReply(
+          in, isPacking ? context.settings().version() : null, this::tryReserveReply);
     } catch (OutOfMemoryError failure) {
       // A retry would fill the heap again.
       if (inFlight.peek() instanceof Call<?> call) {

@@ -1,7 +1,7 @@
 package io.rejoindb.client;
 
-import io.rejoindb.resp.CommandTraits;
 import io.netty.channel.EventLoop;
+import io.rejoindb.resp.CommandTraits;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package io.rejoindb.client;
 
-import io.rejoindb.resp.RespVersion;
-import java.util.function.LongPredicate;
 import io.netty.buffer.ByteBuf;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
+import io.rejoindb.resp.RespVersion;
 import java.lang.ref.SoftReference;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ final class ReplyReader {
   private long partialReplyBytes;
   private boolean wasSkipped;
   private boolean wasPush;
- private long skippedReplyBytes;
+  private long skippedReplyBytes;
 
   ReplyReader(long maxReplyBytes) {
     this.maxReplyBytes = maxReplyBytes;
@@ -53,7 +53,8 @@ final class ReplyReader {
    *
    * @throws OutOfMemoryError if the reply does not fit in the heap
    */
-  @Nullable Reply readReply(ByteBuf in, @Nullable RespVersion packingVersion, LongPredicate memoryGate) {
+  @Nullable Reply readReply(
+      ByteBuf in, @Nullable RespVersion packingVersion, LongPredicate memoryGate) {
     ReplyDecoder current = decoder != null ? decoder : softDecoder.get();
     if (current == null) {
       throw new OutOfMemoryError("the heap was full after " + partialReplyBytes + " reply bytes");
@@ -63,7 +64,8 @@ final class ReplyReader {
     Reply reply = current.decode(in, packingVersion, memoryGate);
     partialReplyBytes += inputBytes - in.readableBytes();
     wasPush = current.isPush();
-    wasSkipped = current.getSkippedReplyBytes() > 0 || (!wasPush && partialReplyBytes > maxReplyBytes);
+    wasSkipped =
+        current.getSkippedReplyBytes() > 0 || (!wasPush && partialReplyBytes > maxReplyBytes);
     skippedReplyBytes = Math.max(current.getSkippedReplyBytes(), partialReplyBytes);
     if (reply != null) {
       partialReplyBytes = 0;

@@ -44,7 +44,8 @@ public final class RoutingEngine {
    *
    * @param words a command whose keys are all in {@code slot}; must not be modified afterwards
    * @param listener gets the server's reply, which may be an error, or else {@code NOTAPPLIED} or
-   *     {@code UNKNOWNOUTCOME} with the cause. It is never called from within this method. It may be a {@link ReservingListener}.
+   *     {@code UNKNOWNOUTCOME} with the cause. It is never called from within this method. It may
+   *     be a {@link ReservingListener}.
    */
   public CallHandle submit(byte[][] words, int slot, boolean isWrite, Consumer<Reply> listener) {
     return startCall(Command.createRouted(words, slot, isWrite), listener);
@@ -135,7 +136,7 @@ public final class RoutingEngine {
   /** Reports each result of a call as a reply. */
   private final class EngineCall implements CallHandle, Callback<Reply> {
     final Call<Reply> call;
- private final Command<Reply> command;
+    private final Command<Reply> command;
     private final Consumer<Reply> listener;
 
     // When the first of the calls that share the token has started.
@@ -147,7 +148,7 @@ public final class RoutingEngine {
     EngineCall(
         Command<Reply> command, Consumer<Reply> listener, long firstNanos, long firstMillis) {
       this.command = command;
- this.listener = listener;
+      this.listener = listener;
       this.firstNanos = firstNanos;
       this.firstMillis = firstMillis;
       long nowNanos = context.host().getNanos();
@@ -156,7 +157,7 @@ public final class RoutingEngine {
           Math.max(nowNanos - firstNanos, TimeUnit.MILLISECONDS.toNanos(nowMillis - firstMillis));
       long remainingNanos = Math.max(0, ClientSettings.MAX_TIMEOUT.toNanos() - elapsedNanos);
       call = new Call<>(command, this, Math.min(timeoutNanos, remainingNanos), nowNanos, nowMillis);
- call.reservingListener = listener instanceof ReservingListener reserving ? reserving : null;
+      call.reservingListener = listener instanceof ReservingListener reserving ? reserving : null;
     }
 
     @Override
@@ -170,7 +171,7 @@ public final class RoutingEngine {
     public boolean cancel() {
       isCancelled = true;
       call.fail("was cancelled", null);
- tracker.countCancellation();
+      tracker.countCancellation();
       return call.mayBeApplied();
     }
 

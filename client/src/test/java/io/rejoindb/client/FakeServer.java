@@ -52,9 +52,9 @@ final class FakeServer implements AutoCloseable {
   volatile boolean isSilent;
 
   /** While set, probes get a reply even if {@link #isSilent}. */
- volatile boolean answersProbes;
+  volatile boolean answersProbes;
 
- /** While set, each new connection is closed at once. */
+  /** While set, each new connection is closed at once. */
   volatile boolean refusesConnections;
 
   private final ServerSocket listener;
@@ -158,7 +158,8 @@ final class FakeServer implements AutoCloseable {
       case "CLIENT" -> Reply.OK;
       case "RJ.ELAPSED" -> Reply.error("ERR unknown command");
       case "CLUSTER" -> describeSlots();
-      case "DBSIZE" -> isSilent && !answersProbes ? null : equals(leader) ? Reply.integer(0) : createRedirect();
+      case "DBSIZE" ->
+          isSilent && !answersProbes ? null : equals(leader) ? Reply.integer(0) : createRedirect();
       default -> {
         dataRequests.add(request);
         Reply scripted = script.poll();

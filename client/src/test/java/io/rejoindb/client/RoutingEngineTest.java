@@ -1,6 +1,5 @@
 package io.rejoindb.client;
 
-import java.lang.ref.WeakReference;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -136,7 +136,9 @@ class RoutingEngineTest {
     server.isSilent = true;
     byte[][] words = Arguments.encodeAll("SET", "key", "value");
     WeakReference<byte[]> value = new WeakReference<>(words[2]);
-    CallHandle[] handles = {loop.submit(() -> engine.submit(words.clone(), SLOT, true, reply -> {})).get()};
+    CallHandle[] handles = {
+      loop.submit(() -> engine.submit(words.clone(), SLOT, true, reply -> {})).get()
+    };
     words[2] = null;
     while (server.dataRequests.isEmpty()) {
       Thread.sleep(1);

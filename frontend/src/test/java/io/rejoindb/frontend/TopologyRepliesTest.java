@@ -18,7 +18,6 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.GroupView;
 import io.rejoindb.topology.Topology;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +94,19 @@ class TopologyRepliesTest {
   }
 
   @Test
+  void listsNoUnverifiedAddressOfTwoGroupsExceptForARouter() {
+    Topology topology = createTopology("orders", 2);
+    var leader = new MemberAddress(new MemberName("orders-1-0"), new Address("host0", 7000));
+    topology.mergeView(new GroupView(new GroupId(1), 1, 1, new Term(1), leader, List.of(leader)));
+    TopologyReplies replies = new TopologyReplies(topology);
+
+    assertThat(getText(replies.getNodes()))
+        .contains("host0:1@2 master")
+        .doesNotContain("host0:7000");
+    assertThat(getText(Reply.preEncode(replies.getRouterSlots()))).doesNotContain(":1\r");
+  }
+
+  @Test
   void listsAFormerLeaderAsAReplica() {
     Topology topology = createTopology("orders", 2);
     GroupId group = new GroupId(1);
@@ -111,7 +123,10 @@ class TopologyRepliesTest {
   private static Topology createTopology(String clusterName, int groupCount) {
     ClusterLayout layout = new ClusterLayout(clusterName, groupCount, 5, 0);
     return new Topology(
-        layout, layout.getMemberName(new GroupId(0), 0), ADDRESS, _ -> Optional.of(ADDRESS));
+        layout,
+        layout.getMemberName(new GroupId(0), 0),
+        ADDRESS,
+        name -> layout.findGroup(name).map(group -> new Address("host" + group, ADDRESS.port())));
   }
 
   private static String getText(Reply reply) {

@@ -105,10 +105,10 @@ final class FrameReader {
   }
 
   int getLineLength() {
- return lineLength;
- }
+    return lineLength;
+  }
 
- byte[] copyLine() {
+  byte[] copyLine() {
     return Arrays.copyOf(line, lineLength);
   }
 

@@ -86,7 +86,8 @@ public final class PackedReplies extends AbstractList<Reply> {
   /** Keeps the last decoded run, so reading in order decodes each once. */
   @Override
   public Reply get(int index) {
-    int position = Arrays.binarySearch(endIndexes, 0, parts.size(), Objects.checkIndex(index, size()));
+    int position =
+        Arrays.binarySearch(endIndexes, 0, parts.size(), Objects.checkIndex(index, size()));
     int partIndex = Math.abs(position + 1);
     if (partIndex != decodedPartIndex) {
       decodedPart = decodePart(partIndex);
@@ -147,7 +148,7 @@ public final class PackedReplies extends AbstractList<Reply> {
     return elements;
   }
 
-/** Returns the size of a bulk string, a run or a packed aggregate, and 0 for any other reply. */
+  /** Returns the size of a bulk string, a run or a packed aggregate, and 0 for any other reply. */
   private long countContentBytes(Reply reply) {
     if (reply instanceof Reply.Bulk bulk) {
       return bulk.length();

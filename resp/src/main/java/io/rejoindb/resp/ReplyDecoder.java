@@ -1,12 +1,12 @@
 package io.rejoindb.resp;
 
-import java.util.function.LongPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,6 @@ public final class ReplyDecoder {
 
   /** The elements of an aggregate are packed whenever their objects have this size. */
   private static final int MAX_UNPACKED_BYTES = 64 << 10;
-
-  private static final LongPredicate UNLIMITED_MEMORY = bytes -> true;
 
   private static final class Aggregate {
     final char type;
@@ -91,7 +89,7 @@ public final class ReplyDecoder {
    * @throws RespProtocolException if the input is malformed; decoding cannot continue
    */
   public @Nullable Reply decode(ByteBuf in) {
-    return decode(in, null, UNLIMITED_MEMORY);
+    return decode(in, null, bytes -> true);
   }
 
   /**
@@ -135,7 +133,9 @@ public final class ReplyDecoder {
 
   /** Frees a partial reply, if there is one. Decoding still ends at the end of that reply. */
   public void skipPartialReply() {
-    if (isPush || skippedValueCount > 0 || (openAggregates.isEmpty() && payloadLength == NO_LENGTH)) {
+    if (isPush
+        || skippedValueCount > 0
+        || (openAggregates.isEmpty() && payloadLength == NO_LENGTH)) {
       return;
     }
     // The count of each aggregate includes the value that is being read.
@@ -186,22 +186,24 @@ public final class ReplyDecoder {
     long completedBytes =
         PackedReplies.OVERHEAD_BYTES + (long) Math.max(contentBytes, reader.getLineLength());
     heapBytes += completedBytes;
- // A run must not copy a packed aggregate, so those around one are packed too.
- boolean isPacked = false;
+    // A run must not copy a packed aggregate, so those around one are packed too.
+    boolean isPacked = false;
     for (Aggregate parent; (parent = openAggregates.peek()) != null; openAggregates.pop()) {
       parent.unpackedElements.add(completed);
       parent.unpackedBytes += completedBytes;
       boolean isComplete = --parent.remainingCount == 0;
       if (packingVersion != null
           && !isPush
-          && (isPacked || parent.unpackedBytes >= MAX_UNPACKED_BYTES || (isComplete && parent.packedElements != null))) {
+          && (isPacked
+              || parent.unpackedBytes >= MAX_UNPACKED_BYTES
+              || (isComplete && parent.packedElements != null))) {
         heapBytes += parent.packElements(packingVersion);
       }
       if (!isComplete) {
         return null;
       }
       completed = parent.toReply();
- isPacked = parent.packedElements != null;
+      isPacked = parent.packedElements != null;
       completedBytes = PackedReplies.OVERHEAD_BYTES + parent.getHeapBytes();
       heapBytes += PackedReplies.OVERHEAD_BYTES;
     }

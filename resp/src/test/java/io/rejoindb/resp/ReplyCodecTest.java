@@ -1,7 +1,5 @@
 package io.rejoindb.resp;
 
-import java.util.Collections;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import net.jqwik.api.Arbitraries;
@@ -69,7 +69,13 @@ class ReplyCodecTest {
   void packedReplyEqualsTheReplyAndTakesAboutItsEncodedSize(
       @ForAll("replies") Reply element, @ForAll @IntRange(min = 7, max = 9_000) int fragmentSize) {
     Reply many = Reply.array(Collections.nCopies(2_000, element));
-    Reply reply = Reply.array(Reply.OK, many, Reply.bulk(new byte[600]), Reply.array(many), Reply.bulk(new byte[70_000]));
+    Reply reply =
+        Reply.array(
+            Reply.OK,
+            many,
+            Reply.bulk(new byte[600]),
+            Reply.array(many),
+            Reply.bulk(new byte[70_000]));
     byte[] encoded = encode(reply, RespVersion.RESP3);
     ReplyDecoder decoder = new ReplyDecoder();
 
@@ -79,7 +85,8 @@ class ReplyCodecTest {
 
     assertThat(decoded).containsExactly(reply);
     PackedReplies packed = (PackedReplies) ((Reply.Array) decoded.get(0)).elements();
-    assertThat(packed.getHeapBytes()).isBetween((long) encoded.length - 200, encoded.length * 9L / 8);
+    assertThat(packed.getHeapBytes())
+        .isBetween((long) encoded.length - 200, encoded.length * 9L / 8);
     assertThat(PackedReplies.mapElements(packed, (index, each) -> index == 0 ? Reply.NULL : each))
         .startsWith(Reply.NULL, many)
         .hasSameSizeAs(packed);

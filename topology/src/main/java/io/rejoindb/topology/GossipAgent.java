@@ -60,6 +60,7 @@ public final class GossipAgent implements OutsideWatermarks {
 
   private final FallbackLinks fallbackLinks;
   private final SlotMapConfirmer confirmer;
+  private final AddressVerifier addressVerifier;
 
   private List<OutboundLink> outboundLinks = List.of();
   private List<Neighbors.Position> neighbors = List.of();
@@ -81,6 +82,7 @@ public final class GossipAgent implements OutsideWatermarks {
 
     this.memberNameStore = new MemberNameStore(topology);
     this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
+    this.addressVerifier = new AddressVerifier(topology, host);
     this.confirmer = new SlotMapConfirmer(topology, host, flood::mergeView, this::answerOwnership);
   }
 
@@ -160,7 +162,17 @@ public final class GossipAgent implements OutsideWatermarks {
     if (isClosed) {
       onFinished.accept(false);
     } else {
-      confirmer.confirmSlotMap(viewGroups, onFinished);
+      // The first call starts the verification, so that its time overlaps that of the confirmation.
+      addressVerifier.verifyLeaders(() -> {});
+      confirmer.confirmSlotMap(
+          viewGroups,
+          isConfirmed -> {
+            if (isConfirmed) {
+              addressVerifier.verifyLeaders(() -> onFinished.accept(true));
+            } else {
+              onFinished.accept(false);
+            }
+          });
     }
   }
 

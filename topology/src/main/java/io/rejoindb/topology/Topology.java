@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,7 +59,11 @@ public final class Topology {
   private volatile @Nullable LeaderHint ownLeader;
   private volatile @Nullable LeaderHint lastOwnLeader;
   private volatile @Nullable LeaderHint coreLeader;
+  private volatile Set<MemberAddress> verifiedLeaders = Set.of();
+  private volatile @Nullable CachedConflicts cachedConflicts;
   private Term lastCoreTerm = Term.ZERO;
+
+  private record CachedConflicts(long revision, AddressConflicts conflicts) {}
 
   /**
    * Creates a topology that knows no leader.
@@ -266,6 +271,28 @@ public final class Topology {
       members.add(self);
     }
     return members;
+  }
+
+  public AddressConflicts getAddressConflicts() {
+    CachedConflicts cached = cachedConflicts;
+    long currentRevision = getRevision();
+    if (cached == null || cached.revision() != currentRevision) {
+      cached = new CachedConflicts(currentRevision, new AddressConflicts(this));
+      cachedConflicts = cached;
+    }
+    return cached.conflicts();
+  }
+
+  /** Returns whether the last {@link AddressVerifier} round has reached {@code leader}. */
+  boolean isVerified(MemberAddress leader) {
+    return verifiedLeaders.contains(leader);
+  }
+
+  void setVerifiedLeaders(Set<MemberAddress> leaders) {
+    if (!leaders.equals(verifiedLeaders)) {
+      verifiedLeaders = leaders;
+      revision.incrementAndGet();
+    }
   }
 
   /** Returns the names that {@code replace-member} is known to have added to any group. */

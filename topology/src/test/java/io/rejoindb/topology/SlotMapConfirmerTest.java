@@ -41,6 +41,25 @@ class SlotMapConfirmerTest {
   }
 
   @Test
+  void reusedAddressIsListedOnlyForTheLeaderThatAnswersThere() {
+    electLeaders(0, 1);
+    MemberAddress leader = getLeader(1).topology.getSelf();
+    GroupId stoppedGroup = new GroupId(2);
+    var stoppedLeader = new MemberAddress(layout.getMemberName(stoppedGroup, 0), leader.address());
+    seed.topology.mergeView(
+        new GroupView(stoppedGroup, 1, 1, new Term(1), stoppedLeader, List.of(stoppedLeader)));
+
+    assertThat(requestMap(Duration.ZERO)).isCompletedWithValue(true);
+
+    AddressConflicts conflicts = seed.topology.getAddressConflicts();
+    assertThat(conflicts.filterMembers(seed.topology.getMembers(new GroupId(1))))
+        .startsWith(leader);
+    assertThat(conflicts.filterMembers(seed.topology.getMembers(stoppedGroup)))
+        .singleElement()
+        .matches(member -> !member.address().equals(leader.address()));
+  }
+
+  @Test
   void leaderConfirmsItsOwnMap() {
     electLeaders(0);
     CompletableFuture<Boolean> result = new CompletableFuture<>();

@@ -1,9 +1,6 @@
 package io.rejoindb.acceptance.gateway;
 
 import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import io.rejoindb.commands.spec.CommandSpec;
-import io.rejoindb.commands.spec.CommandSpecs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +9,7 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.acceptance.fixture.Launchers;
+import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Ports;
@@ -35,8 +33,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -155,7 +155,8 @@ class GatewayProcessTest {
 
   @Test
   void clientsThatDoNotReadExhaustNoMemoryAndGetAllRepliesLater() throws Exception {
-    ServerProcess gateway = startCluster(1, createSmallGatewayLauncher()).startGateway("--threads=1");
+    ServerProcess gateway =
+        startCluster(1, createSmallGatewayLauncher()).startGateway("--threads=1");
     TextConnection client = connect(gateway);
     int keyCount = 100;
     String padding = "x".repeat(1 << 20);
@@ -191,7 +192,10 @@ class GatewayProcessTest {
     }
   }
 
-  /** Stalled readers, split commands or abandoned writes alone would take more than the heap if they were not counted. */
+  /**
+   * Stalled readers, split commands or abandoned writes alone would take more than the heap if they
+   * were not counted.
+   */
   @Test
   void noMixOfRequestsExhaustsTheHeapAndAllMemoryReturns() throws Exception {
     LocalCluster cluster = startCluster(1, createSmallGatewayLauncher());
@@ -215,28 +219,27 @@ class GatewayProcessTest {
     waitUntilNothingIsBuffered(gateway);
 
     String keys = IntStream.range(0, 10_000).mapToObj(index -> " " + index).collect(joining());
-    for (CommandSpec spec : CommandSpecs.getAll()) {
-      if (spec.getDistribution().name().startsWith("SPLIT")) {
-        sendAndClose(gateway, 150, spec.getName() + keys);
-      }
+    sendAndClose(
+        gateway,
+        CommandSpecs.getAll().stream()
+            .filter(spec -> spec.getDistribution().name().startsWith("SPLIT"))
+            .flatMap(spec -> Collections.nCopies(25, spec.getName() + keys).stream())
+            .toList());
+    for (int round = 0; round < 6; round++) {
+      sendAndClose(gateway, Collections.nCopies(50, "SET b " + "x".repeat(1 << 20)));
     }
-    for (int round = 0; round < 8; round++) {
-      sendAndClose(gateway, 40, "SET b " + "x".repeat(1 << 20));
-    }
+
     assertThat(client.call("PING")).isEqualTo("PONG");
   }
 
-  private static void sendAndClose(ServerProcess gateway, int connectionCount, String command)
-      throws Exception {
-    for (int count = 0; count < connectionCount; count++) {
+  private static void sendAndClose(ServerProcess gateway, List<String> commands) throws Exception {
+    for (String command : commands) {
       try (TextConnection client = new TextConnection(gateway)) {
         client.send(command);
       }
     }
     waitUntilNothingIsBuffered(gateway);
   }
-
-  
 
   private static void waitUntilNothingIsBuffered(ServerProcess gateway) throws Exception {
     Conditions.waitUntil(

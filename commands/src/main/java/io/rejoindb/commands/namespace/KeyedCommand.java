@@ -1,11 +1,10 @@
 package io.rejoindb.commands.namespace;
 
-import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * A command with keys, as the replicas get it.

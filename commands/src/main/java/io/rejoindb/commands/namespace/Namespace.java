@@ -1,7 +1,6 @@
 package io.rejoindb.commands.namespace;
 
 import static io.rejoindb.commands.syntax.NamespaceSyntax.NAME;
-import io.rejoindb.resp.PackedReplies;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.rejoindb.commands.spec.CommandFlag;
@@ -14,6 +13,7 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.resp.Reply;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -238,7 +238,8 @@ public final class Namespace {
       return reply;
     }
     List<Reply> rows =
-        PackedReplies.mapElements(((Reply.Array) fields.get(1)).elements(), (_, row) -> mapPopReply(row));
+        PackedReplies.mapElements(
+            ((Reply.Array) fields.get(1)).elements(), (_, row) -> mapPopReply(row));
     return Reply.array(removePrefix(fields.get(0)), Reply.array(rows));
   }
 }

@@ -1,10 +1,10 @@
 package io.rejoindb.commands.reply;
 
-import io.rejoindb.resp.PackedReplies;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespEncoder;
 import io.rejoindb.resp.RespVersion;
@@ -161,7 +161,8 @@ public final class ReplyEncoder {
   }
 
   private void beginElements(List<Reply> elements) {
-    List<Reply> parts = elements instanceof PackedReplies packed ? packed.listParts(version) : elements;
+    List<Reply> parts =
+        elements instanceof PackedReplies packed ? packed.listParts(version) : elements;
     if (!parts.isEmpty()) {
       Iterator<Reply> iterator = parts.iterator();
       aggregates.push(new OpenAggregate(_ -> iterator.next(), parts.size()));

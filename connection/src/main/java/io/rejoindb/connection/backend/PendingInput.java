@@ -8,6 +8,6 @@ public interface PendingInput {
   /** Returns whether every received byte belongs to an exchange. */
   boolean isBetweenRequests();
 
- /** Returns whether the next request waits for the memory budget. */
- boolean isWaitingForMemory();
+  /** Returns whether the next request waits for the memory budget. */
+  boolean isWaitingForMemory();
 }

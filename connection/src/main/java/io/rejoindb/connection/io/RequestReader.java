@@ -84,7 +84,7 @@ public final class RequestReader implements PendingInput {
   }
 
   @Override
- public boolean isWaitingForMemory() {
+  public boolean isWaitingForMemory() {
     return reservation.isWaiting();
   }
 

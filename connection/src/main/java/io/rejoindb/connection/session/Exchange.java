@@ -40,7 +40,7 @@ public class Exchange {
   private long arrivalNanos;
   private @Nullable Reservation reservation;
   private @Nullable Reservation replyReservation;
- private long localReplyBytes;
+  private long localReplyBytes;
   private boolean isRefusal;
   private boolean isOrdered = true;
   private boolean isBarrier;
@@ -186,8 +186,9 @@ public class Exchange {
   /**
    * Like {@link #setReply}, for the reply of another process. It is kept whatever the budget, since
    * the command may have had an effect, and passes through the mapper of a transaction.
- *
- * @param replyMemory the reservation of {@code dataReply}, which this exchange takes over; or null
+   *
+   * @param replyMemory the reservation of {@code dataReply}, which this exchange takes over; or
+   *     null
    */
   public final void setReceivedReply(Reply dataReply, @Nullable Reservation replyMemory) {
     replyReservation = replyMemory;

@@ -46,6 +46,8 @@ public final class TopologyReplies {
   private final Topology topology;
   private final CachedReply<List<SlotsEntry>> slots =
       new CachedReply<>(TopologyReplies::createSlotsEntries, TopologyReplies::assembleSlots);
+  private final CachedReply<List<SlotsEntry>> routerSlots =
+      new CachedReply<>(TopologyReplies::createSlotsEntries, TopologyReplies::assembleSlots, false);
   private final CachedReply<List<SlotsEntry>> leaderSlots =
       new CachedReply<>(TopologyReplies::createLeaderSlotsEntries, TopologyReplies::assembleSlots);
   private final CachedReply<List<SlotsEntry>> leaderLastSlots =
@@ -64,6 +66,11 @@ public final class TopologyReplies {
 
   public Reply getSlots() {
     return slots.getReply();
+  }
+
+  /** Like {@link #getSlots}, with the addresses that several groups list. A router checks those. */
+  public Reply getRouterSlots() {
+    return routerSlots.getReply();
   }
 
   /**
@@ -240,12 +247,21 @@ public final class TopologyReplies {
 
     private final Function<GroupState, T> partBuilder;
     private final Function<List<T>, Reply> assembler;
+    private final boolean resolvesConflicts;
     private final Map<GroupId, Part<T>> parts = new HashMap<>();
     private @Nullable Reply reply;
     private long revision;
     private long assemblyNanos;
 
     CachedReply(Function<GroupState, T> partBuilder, Function<List<T>, Reply> assembler) {
+      this(partBuilder, assembler, true);
+    }
+
+    CachedReply(
+        Function<GroupState, T> partBuilder,
+        Function<List<T>, Reply> assembler,
+        boolean resolvesConflicts) {
+      this.resolvesConflicts = resolvesConflicts;
       this.partBuilder = partBuilder;
       this.assembler = assembler;
     }
@@ -268,7 +284,10 @@ public final class TopologyReplies {
     }
 
     private T getPart(GroupId group, SlotMap slotMap) {
-      List<MemberAddress> members = getMembers(group);
+      List<MemberAddress> members =
+          resolvesConflicts
+              ? topology.getAddressConflicts().filterMembers(getMembers(group))
+              : getMembers(group);
       GroupState state =
           new GroupState(
               group,

@@ -61,6 +61,9 @@ final class ClusterCommands {
    */
   private static Supplier<Reply> describeSlots(ClientState client) {
     TopologyReplies replies = client.getContext().topologyReplies();
+    if (client.getProfile() == ClientProfile.REJOINDB) {
+      return replies::getRouterSlots;
+    }
     // node-redis follows no ASK in a pipeline, and loads its slot map without READONLY.
     if (client.getProfile() == ClientProfile.NODE_REDIS) {
       return replies::getLeaderLastSlots;

@@ -1,6 +1,5 @@
 package io.rejoindb.frontend.relay;
 
-import io.rejoindb.platform.memory.Reservation;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
@@ -20,6 +19,7 @@ import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.Failures;
 import io.rejoindb.gateway.ordering.Sequencer;
 import io.rejoindb.gateway.session.LoopEngines;
+import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
@@ -157,7 +157,8 @@ public final class SlotRelay implements GroupRelay<RecordExchange> {
   private void completeRequest(RecordExchange exchange, Reply reply, @Nullable Reservation memory) {
     Request request = exchange.getRequest();
     if (memory != null) {
-      memory.transferTo(request.getReplyMemory().getResources().getReservation(), memory.getBytes());
+      memory.transferTo(
+          request.getReplyMemory().getResources().getReservation(), memory.getBytes());
     }
     unanswered.remove(exchange.getSequenceNumber());
     unansweredCountsBySlot.compute(request.getKeySlot(), (_, n) -> n == 1 ? null : n - 1);

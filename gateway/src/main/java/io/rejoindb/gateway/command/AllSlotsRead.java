@@ -1,7 +1,7 @@
 package io.rejoindb.gateway.command;
 
-import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -31,7 +31,8 @@ final class AllSlotsRead extends SurveyRequest {
               Reply.integer(replies.stream().mapToLong(each -> ((Reply.Int) each).value()).sum());
           case ALL_GROUPS_ARRAY ->
               Reply.array(
-                  PackedReplies.concatenate(replies.stream().map(each -> ((Reply.Array) each).elements()).toList()));
+                  PackedReplies.concatenate(
+                      replies.stream().map(each -> ((Reply.Array) each).elements()).toList()));
           case ANY_GROUP ->
               drawKey(replies.stream().filter(each -> !each.equals(Reply.NULL)).toList(), random);
           default -> throw new IllegalStateException(spec + " is no read of all groups");

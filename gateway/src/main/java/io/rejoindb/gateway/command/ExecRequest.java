@@ -1,11 +1,11 @@
 package io.rejoindb.gateway.command;
 
-import io.rejoindb.gateway.ordering.Failures;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.client.SlotKeys;
 import io.rejoindb.commands.namespace.KeyedCommand;
 import io.rejoindb.gateway.ordering.ClientRequest;
+import io.rejoindb.gateway.ordering.Failures;
 import io.rejoindb.gateway.ordering.ReplicaCommands;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.resp.Reply;

@@ -47,12 +47,12 @@ final class IndexRequest extends ClientRequest {
   }
 
   @Override
- protected boolean acceptsPackedReplies() {
- return false;
- }
+  protected boolean acceptsPackedReplies() {
+    return false;
+  }
 
- @Override
- protected void start() {
+  @Override
+  protected void start() {
     SearchRouter router = new SearchRouter(new Transport(), namespace, this::complete);
     try {
       switch (spec.getName()) {

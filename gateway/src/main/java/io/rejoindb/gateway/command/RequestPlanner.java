@@ -96,7 +96,8 @@ public final class RequestPlanner {
     List<byte[]> keys = spec.listKeys(words);
     long keyBytes = (long) KEY_OVERHEAD_BYTES * keys.size();
     if (namespace == null) {
-      return keyBytes + (long) SLOT_COMMAND_BYTES * Math.clamp(keys.size(), 1, HashSlots.SLOT_COUNT);
+      return keyBytes
+          + (long) SLOT_COMMAND_BYTES * Math.clamp(keys.size(), 1, HashSlots.SLOT_COUNT);
     }
     for (byte[] key : keys) {
       keyBytes += namespace.getName().length() + key.length;

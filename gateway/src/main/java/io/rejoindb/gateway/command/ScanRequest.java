@@ -1,14 +1,13 @@
 package io.rejoindb.gateway.command;
 
-import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.PackedReplies;
 import io.rejoindb.resp.Reply;
-import java.util.ArrayList;
 import java.util.List;
 
 /** One page of a {@code SCAN} of the whole cluster, in the order of the slots. */

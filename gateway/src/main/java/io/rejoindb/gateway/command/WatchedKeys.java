@@ -1,18 +1,18 @@
 package io.rejoindb.gateway.command;
 
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.gateway.ordering.Failures;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.gateway.ordering.ClientRequest;
+import io.rejoindb.gateway.ordering.Failures;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.resp.Reply;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that a connection watches for one transaction. {@code WATCH} reads a stamp of each key,
@@ -20,8 +20,10 @@ import java.util.Map;
  * state for it.
  */
 final class WatchedKeys {
-  private static final String FAILURE_MESSAGE = "EXECABORT Transaction discarded because WATCH has failed.";
-  private static final Reply NOT_APPLIED = Failures.createNotApplied("the transaction was discarded because WATCH has failed");
+  private static final String FAILURE_MESSAGE =
+      "EXECABORT Transaction discarded because WATCH has failed.";
+  private static final Reply NOT_APPLIED =
+      Failures.createNotApplied("the transaction was discarded because WATCH has failed");
 
   private static final byte[] READ_STAMPS = encodeWord("RJ.WATCH");
   private static final byte[] CONDITION = encodeWord("WATCH");
@@ -36,6 +38,7 @@ final class WatchedKeys {
   private int slot = CommandSpec.NO_SLOT;
   private long sizeBytes;
   private int pendingCount;
+
   /** The error of the latest {@code WATCH} that has failed. */
   private @Nullable Reply error;
 
@@ -94,7 +97,8 @@ final class WatchedKeys {
       throw recordRejection(RequestPlanner.createCrossSlotError());
     }
     if (sizeBytes + addedBytes > MAX_SIZE_BYTES) {
-      throw recordRejection(new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes"));
+      throw recordRejection(
+          new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes"));
     }
     slot = keySlot;
     sizeBytes += addedBytes;
@@ -119,7 +123,7 @@ final class WatchedKeys {
     pendingCount--;
     if (!(reply instanceof Reply.Array(List<Reply> stamps))) {
       error = reply;
- return reply;
+      return reply;
     }
     for (int index = 1; index < words.length; index++) {
       byte[] stamp = ((Reply.Bulk) stamps.get(index - 1)).toBytes();

@@ -30,7 +30,7 @@ public abstract class ClientRequest {
   @Nullable Sequencer sequencer;
   @Nullable Upstream upstream;
   Sequencer.@Nullable ReplyConsumer replyConsumer;
- @Nullable Reply reply;
+  @Nullable Reply reply;
   long sequenceNumber;
   // Written by the ReplyBudget.
   long heldReplyBytes;

@@ -54,7 +54,8 @@ final class ReplyBudget {
     }
     long totalBytes = heldBytes + expectedBytes + addedBytes;
     boolean isGranted =
-        ((isOldest || totalBytes <= options.maxHeldReplyBytes()) && reservation.tryResize(totalBytes))
+        ((isOldest || totalBytes <= options.maxHeldReplyBytes())
+                && reservation.tryResize(totalBytes))
             || (isOldest && !isWaiting() && getUnencodedBytes() == 0 && tryOvercommit(totalBytes));
     if (isGranted) {
       setExpectedBytes(queue, replyBytes);
@@ -98,7 +99,9 @@ final class ReplyBudget {
     request.heldReplyBytes = replyBytes;
   }
 
-  /** Ends the hold of {@code request}, and returns the reservation of its reply if that is large. */
+  /**
+   * Ends the hold of {@code request}, and returns the reservation of its reply if that is large.
+   */
   @Nullable Reservation takeReservation(ClientRequest request) {
     long replyBytes = request.heldReplyBytes;
     setHeldBytes(request, 0);

@@ -1,15 +1,13 @@
 package io.rejoindb.gateway.ordering;
 
-import io.rejoindb.platform.concurrent.TaskLoop.ScheduledTask;
-import io.rejoindb.client.ReservingListener;
-import io.rejoindb.platform.memory.MemoryAccount;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.collection.IntObjectHashMap;
+import io.rejoindb.client.ReservingListener;
 import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.platform.concurrent.TaskLoop;
+import io.rejoindb.platform.concurrent.TaskLoop.ScheduledTask;
+import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
@@ -20,7 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the requests of one client connection, and delivers their replies in order. Confined to one
@@ -34,8 +32,8 @@ import java.util.function.Consumer;
  *
  * <p><b>Memory.</b> The connections to the replicas are shared, so their replies are read whether
  * or not this client reads its own. Calls therefore stop while too many reply bytes are held. A
- * reply that does not fit is skipped, and requested again once its size is reserved. That is safe, because nothing later was
- * sent to its slot, and a write keeps its token.
+ * reply that does not fit is skipped, and requested again once its size is reserved. That is safe,
+ * because nothing later was sent to its slot, and a write keeps its token.
  */
 public final class Sequencer {
   /** The client's connection. */
@@ -79,8 +77,8 @@ public final class Sequencer {
   /** A reply of up to this size is kept whatever the budget. The limits on requests bound these. */
   private static final int SMALL_REPLY_BYTES = 256;
 
- /** The same for an error. Only a script's own, or one that quotes an argument, is longer. */
- private static final int SMALL_ERROR_BYTES = 1 << 10;
+  /** The same for an error. Only a script's own, or one that quotes an argument, is longer. */
+  private static final int SMALL_ERROR_BYTES = 1 << 10;
 
   /** Longer than a stalled client can keep memory that others wait for. */
   private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -99,7 +97,6 @@ public final class Sequencer {
   private static final Reply CANCELED = Failures.createNotApplied("the connection is closing");
   private static final Reply CANCELED_WRITE =
       Failures.createUnknownOutcome("the connection is closing");
-  
 
   private static final Comparator<SlotQueue> OLDEST_FIRST =
       Comparator.comparingLong(queue -> queue.getFirst().request.sequenceNumber);
@@ -139,6 +136,7 @@ public final class Sequencer {
 
   private int callCount;
   private int callLimit = INITIAL_CALL_LIMIT;
+
   /** Runs while a dropped read waits for memory. */
   private @Nullable ScheduledTask memoryTimer;
 
@@ -233,7 +231,7 @@ public final class Sequencer {
   /** Answers all requests at once: with an error, unless their replies have arrived. */
   public void cancelRequests() {
     isCanceled = true;
- endMemoryWait();
+    endMemoryWait();
     for (SlotQueue queue : List.copyOf(queuesBySlot.values())) {
       Upstream.Call call = queue.call;
       if (call != null) {
@@ -327,7 +325,8 @@ public final class Sequencer {
     boolean hasDelivered = false;
     while (canDeliverReply()) {
       ClientRequest request = undelivered.remove();
-      requireNonNull(request.replyConsumer).acceptReply(requireNonNull(request.reply), budget.takeReservation(request));
+      requireNonNull(request.replyConsumer)
+          .acceptReply(requireNonNull(request.reply), budget.takeReservation(request));
       hasDelivered = true;
     }
     return hasDelivered;
@@ -472,7 +471,7 @@ public final class Sequencer {
   private void sendCall(SlotQueue queue) {
     Upstream.Call droppedCall = queue.droppedCall;
     ReservingListener callback = new CallListener(queue);
- queue.exceedsReplyLimit = false;
+    queue.exceedsReplyLimit = false;
     queue.droppedCall = null;
     queue.sentNanos = loop.getNanos();
     callCount++;
@@ -503,7 +502,8 @@ public final class Sequencer {
     Upstream.Call call = queue.call;
     boolean isReserved =
         reply != null
-            && (replyBytes <= (reply instanceof Reply.SimpleError ? SMALL_ERROR_BYTES : SMALL_REPLY_BYTES)
+            && (replyBytes
+                    <= (reply instanceof Reply.SimpleError ? SMALL_ERROR_BYTES : SMALL_REPLY_BYTES)
                 || budget.tryReserve(queue, replyBytes, isOldest(queue)));
     endCall(queue);
     callLimit =
@@ -512,10 +512,13 @@ public final class Sequencer {
     if (reply != null && isReserved) {
       acceptReply(queue, reply);
     } else if (queue.exceedsReplyLimit) {
-      String reason = "the reply exceeds the gateway's limit of " + options.maxReplyBytes + " bytes";
+      String reason =
+          "the reply exceeds the gateway's limit of " + options.maxReplyBytes + " bytes";
       finishCall(
           queue,
-          queue.hasSentWrite ? Failures.createUnknownOutcome(reason) : Reply.error("ERR " + reason));
+          queue.hasSentWrite
+              ? Failures.createUnknownOutcome(reason)
+              : Reply.error("ERR " + reason));
     } else {
       queue.droppedCall = call;
       queue.droppedReplyBytes = replyBytes;
@@ -531,8 +534,6 @@ public final class Sequencer {
       client.onFailure(failure);
     }
   }
-
-  
 
   private void acceptReply(SlotQueue queue, Reply reply) {
     Upstream upstream = queue.getUpstream();
@@ -595,13 +596,14 @@ public final class Sequencer {
     if (command.kind.isWrite && Failures.isFailure(reply)) {
       stoppedSlots.set(queue.slot);
     }
-    setHeldBytes(command.request, command.request.heldReplyBytes + ReplySizes.estimateHeapBytes(reply));
+    setHeldBytes(
+        command.request, command.request.heldReplyBytes + ReplySizes.estimateHeapBytes(reply));
     command.replyConsumer.accept(reply);
   }
 
   private void endCall(SlotQueue queue) {
     queue.call = null;
- budget.setExpectedBytes(queue, 0);
+    budget.setExpectedBytes(queue, 0);
     callCount--;
   }
 
@@ -612,7 +614,6 @@ public final class Sequencer {
       readyQueues.add(queue);
     }
   }
-
 
   private final class CallListener implements ReservingListener {
     private final SlotQueue queue;

@@ -46,9 +46,9 @@ public final class SlotCommand {
   final Consumer<Reply> replyConsumer;
 
   /** The reply of a command that is not to be sent. */
- @Nullable Reply refusal;
+  @Nullable Reply refusal;
 
- /** The next command in its {@link SlotQueue}. */
+  /** The next command in its {@link SlotQueue}. */
   @Nullable SlotCommand next;
 
   SlotCommand(

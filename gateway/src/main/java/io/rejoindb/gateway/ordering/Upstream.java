@@ -1,8 +1,6 @@
 package io.rejoindb.gateway.ordering;
 
 import io.rejoindb.client.ReservingListener;
-import io.rejoindb.resp.Reply;
-import java.util.function.Consumer;
 
 /**
  * Sends calls to the owners of their slots, through redirections, leader changes and slot moves. A

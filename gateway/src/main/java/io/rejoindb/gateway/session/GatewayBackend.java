@@ -80,10 +80,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
     TaskLoop loop = new NettyTaskLoop(connection.getLoop().getEventLoop());
     sequencer =
         new Sequencer(
-            loop,
-            new SequencerClient(),
-            session.getMemory().replies(),
-            settings.sequencing());
+            loop, new SequencerClient(), session.getMemory().replies(), settings.sequencing());
     drainer = new ConnectionDrainer(connection, loop);
   }
 
@@ -91,7 +88,8 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   public long computeSize(byte[][] arguments) {
     boolean isWatch = Arguments.equalsIgnoreCase(arguments[0], CommandSpecs.WATCH.getName());
     return Backend.super.computeSize(arguments)
-        + planner.estimatePlanBytes(arguments) + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
+        + planner.estimatePlanBytes(arguments)
+        + (isWatch ? RequestPlanner.computeWatchSize(arguments) : 0);
   }
 
   @Override

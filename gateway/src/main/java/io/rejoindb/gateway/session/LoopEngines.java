@@ -1,19 +1,17 @@
 package io.rejoindb.gateway.session;
 
-import io.rejoindb.client.ReservingListener;
 import io.rejoindb.client.CallHandle;
 import io.rejoindb.client.CatalogCache;
 import io.rejoindb.client.EngineFactory;
 import io.rejoindb.client.EngineHost;
+import io.rejoindb.client.ReservingListener;
 import io.rejoindb.client.RoutingEngine;
 import io.rejoindb.connection.session.Credential;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.gateway.ordering.Upstream;
-import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,37 +1,34 @@
 package io.rejoindb.gateway.ordering;
 
-import io.netty.buffer.Unpooled;
-import io.rejoindb.commands.reply.ReplySizes;
-import io.rejoindb.commands.spec.CommandFlag;
-import io.rejoindb.commands.spec.Distribution;
-import io.rejoindb.resp.ReplyDecoder;
-import io.rejoindb.resp.RespEncoder;
-import io.rejoindb.resp.RespVersion;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.rejoindb.client.ReservingListener;
-import io.rejoindb.platform.memory.Reservation;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
+import io.rejoindb.client.ReservingListener;
+import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.script.ScriptSources;
+import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Distribution;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.gateway.command.RequestPlanner;
 import io.rejoindb.lua.runtime.Call;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.platform.memory.MemoryUse;
+import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.ReplyDecoder;
+import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +37,13 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted replies to the calls of one connection. The simulator has the random cases. */
@@ -62,7 +60,7 @@ class SequencerTest {
   private final Environment environment = new Environment();
   private final List<Reply> replies = new ArrayList<>();
   private final List<Reservation> unencodedReplies = new ArrayList<>();
- private Sequencer sequencer = createSequencer(CommandOrder.SLOT);
+  private Sequencer sequencer = createSequencer(CommandOrder.SLOT);
 
   @Test
   void slotHasOneCallAndBatchesTheRestFromItsFirstUnansweredCommand() {
@@ -136,7 +134,7 @@ class SequencerTest {
         "local result = {} "
             + loop
             + " redis.call('pexpire', KEYS[i], ARGV[1]) end; return result;";
-    sequencer.addRequest(planScript(source, arguments), environment, replies::add);
+    sequencer.addRequest(planScript(source, arguments), environment, this::acceptReply);
     sequencer.advance();
     answerCall("EVAL " + source + " " + secondArguments, Reply.array(Reply.integer(0)));
     answerCall("EVAL " + source + " " + firstArguments, Reply.array(ONE));
@@ -343,13 +341,19 @@ class SequencerTest {
   static Stream<String> listCommandsWithLargeReplies() {
     Stream<String> singleSlotCommands =
         CommandSpecs.getAll().stream()
-            .filter(spec -> spec.isSupported() && spec.getDistribution() == Distribution.SINGLE_SLOT)
+            .filter(
+                spec -> spec.isSupported() && spec.getDistribution() == Distribution.SINGLE_SLOT)
             .filter(spec -> spec.hasKeys() && !spec.hasFlag(CommandFlag.ROUTER_ONLY))
             .filter(spec -> !spec.equals(CommandSpecs.WATCH) && !spec.getName().startsWith("xread"))
             .map(spec -> spec.getName() + " 1 1 1 1 1 1");
     return Stream.concat(
         singleSlotCommands,
-        Stream.of("XREAD STREAMS a 0", "XREADGROUP GROUP g c STREAMS a >", "MULTI GET a", "KEYS *", "SCAN 0"));
+        Stream.of(
+            "XREAD STREAMS a 0",
+            "XREADGROUP GROUP g c STREAMS a >",
+            "MULTI GET a",
+            "KEYS *",
+            "SCAN 0"));
   }
 
   @ParameterizedTest
@@ -457,7 +461,9 @@ class SequencerTest {
 
   /** A command with the prefix {@code MULTI} is a transaction of its own. */
   private static byte[][] encodeWords(String command) {
-    return Stream.of(command.split(" ", -1)).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
+    return Stream.of(command.split(" ", -1))
+        .map(word -> word.getBytes(UTF_8))
+        .toArray(byte[][]::new);
   }
 
   private void sendPipeline(String... commands) {
@@ -520,15 +526,15 @@ class SequencerTest {
   private void answerCall(String call, Reply reply) {
     assertThat(listCalls()).contains(call);
     environment.callbacksByCall.remove(call).accept(reply);
- runTasks();
+    runTasks();
   }
 
   private static final class Environment implements TaskLoop, Upstream, Sequencer.Client {
     final Map<Runnable, Long> dueNanosByTimer = new LinkedHashMap<>();
- final Map<String, ReservingListener> callbacksByCall = new LinkedHashMap<>();
+    final Map<String, ReservingListener> callbacksByCall = new LinkedHashMap<>();
     final Queue<Runnable> tasks = new ArrayDeque<>();
     boolean canAcceptReply = true;
- boolean isEncodingReplies = true;
+    boolean isEncodingReplies = true;
     long nanos;
 
     /** A call is named by its words, without the routing key of a batch. */
@@ -579,7 +585,7 @@ class SequencerTest {
     @Override
     public ScheduledTask scheduleTask(long delayNanos, Runnable task) {
       dueNanosByTimer.put(task, nanos + delayNanos);
- return () -> dueNanosByTimer.remove(task);
+      return () -> dueNanosByTimer.remove(task);
     }
 
     @Override

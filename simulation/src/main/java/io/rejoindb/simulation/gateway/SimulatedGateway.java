@@ -54,14 +54,14 @@ final class SimulatedGateway implements LoopHost, EngineHost {
   private final SimulatedEventLoop eventLoop;
   private final ConnectionContext context;
   private final ClientPort port;
- private final boolean mayFailRequests;
+  private final boolean mayFailRequests;
   private @Nullable Object currentThread;
 
   SimulatedGateway(
       Environment environment, ReplicaNetwork network, GatewaySettings settings, Duration timeout) {
     this.environment = environment;
     this.network = network;
- mayFailRequests = !timeout.equals(GatewayLoad.LONG_TIMEOUT);
+    mayFailRequests = !timeout.equals(GatewayLoad.LONG_TIMEOUT);
     random = environment.random().fork();
     engineRandom = new Random(random.nextLong());
     eventLoop = new SimulatedEventLoop(this, random);
