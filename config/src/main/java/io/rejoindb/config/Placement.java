@@ -42,6 +42,10 @@ public record Placement(
     for (TextFiles.Row row : TextFiles.splitRows(TextFiles.readText(file))) {
       try {
         Machine machine = parseMachine(row.fields());
+        if (machinesByHost.isEmpty() && machine.zone().equals("zone")) {
+          throw new IllegalArgumentException(
+              "this line is a header, not a machine; delete it, or start it with #");
+        }
         if (machinesByHost.put(machine.host(), machine) != null) {
           throw new IllegalArgumentException(machine.host() + " is listed twice");
         }

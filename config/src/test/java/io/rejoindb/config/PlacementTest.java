@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 400, 5, 1);
@@ -85,6 +86,14 @@ class PlacementTest {
 
     assertThatThrownBy(() -> Placement.readMachines(file))
         .hasMessageContaining(":2: db1 is listed twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HOST ZONE", "NAME  ZONE", "# machines\nhost zone"})
+  void rejectsAHeaderLine(String header, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("machines"), header + "\ndb1 a\n");
+
+    assertThatThrownBy(() -> Placement.readMachines(file)).hasMessageContaining("start it with #");
   }
 
   private static List<Placement.Machine> createMachines(int machineCount, int zoneCount) {

@@ -1,6 +1,7 @@
 package io.rejoindb.platform.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,15 +30,24 @@ public final class Directories {
   }
 
   public static boolean isEmpty(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries.findAny().isEmpty();
-    }
+    return listChildren(directory).isEmpty();
+  }
+
+  public static List<Path> listChildren(Path directory) throws IOException {
+    return collectPaths(Files.list(directory));
   }
 
   /** Lists {@code directory} and everything below it, parents before their children. */
   public static List<Path> listTree(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
+    return collectPaths(Files.walk(directory));
+  }
+
+  /** Closes {@code paths}, and rethrows a failed read of a directory as a checked exception. */
+  private static List<Path> collectPaths(Stream<Path> paths) throws IOException {
+    try (paths) {
       return paths.toList();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
     }
   }
 }

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,9 +144,10 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
   @Override
   public List<String> list(String path) throws IOException {
-    try (Stream<Path> children = Files.list(resolve(path))) {
-      return children.map(child -> child.getFileName().toString()).sorted().toList();
-    }
+    return Directories.listChildren(resolve(path)).stream()
+        .map(child -> child.getFileName().toString())
+        .sorted()
+        .toList();
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.rejoindb.platform.disk;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +37,8 @@ public final class PrivateFiles {
       return Files.isSymbolicLink(path) || restrictFile(path);
     }
     boolean areChildrenPrivate = true;
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
-      for (Path child : children) {
-        areChildrenPrivate &= restrictTree(child);
-      }
+    for (Path child : Directories.listChildren(path)) {
+      areChildrenPrivate &= restrictTree(child);
     }
     return restrictFile(path) || areChildrenPrivate;
   }

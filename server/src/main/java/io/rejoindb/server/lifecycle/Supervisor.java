@@ -6,6 +6,7 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.platform.concurrent.PeriodicTask;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.DiskFullException;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.platform.disk.PrivateFiles;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a process from the volume's lock to its exit, as often as it has to reopen the volume. */
@@ -119,12 +119,10 @@ final class Supervisor {
   private boolean prepareDirectory() {
     try {
       createMissingDirectory();
-      if (Files.isDirectory(directory) && !Files.isWritable(directory)) {
-        try (Stream<Path> children = Files.list(directory)) {
-          if (children.findAny().isEmpty()) {
-            throw new IOException("it is empty and not writable");
-          }
-        }
+      if (Files.isDirectory(directory)
+          && !Files.isWritable(directory)
+          && Directories.isEmpty(directory)) {
+        throw new IOException("it is empty and not writable");
       }
       return true;
     } catch (IOException failure) {

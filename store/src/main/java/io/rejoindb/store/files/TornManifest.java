@@ -2,6 +2,7 @@ package io.rejoindb.store.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.rejoindb.platform.disk.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,9 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +66,7 @@ public final class TornManifest {
 
   /** Fills the empty {@code directory} with the intact records, and links to the other files. */
   public void linkRepairedStore(Path directory) throws IOException {
-    for (Path sibling : listFiles(file.toAbsolutePath().resolveSibling(""))) {
+    for (Path sibling : Directories.listChildren(file.toAbsolutePath().resolveSibling(""))) {
       Path target = directory.resolve(sibling.getFileName());
       if (sibling.getFileName().equals(file.getFileName())) {
         Files.write(target, intactBytes);
@@ -79,7 +78,7 @@ public final class TornManifest {
 
   /** Deletes a {@code directory} that {@link #linkRepairedStore} has filled. */
   public static void deleteLinkedStore(Path directory) throws IOException {
-    for (Path link : listFiles(directory)) {
+    for (Path link : Directories.listChildren(directory)) {
       Files.delete(link);
     }
     Files.delete(directory);
@@ -88,12 +87,6 @@ public final class TornManifest {
   public void truncateFile() throws IOException {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.truncate(intactBytes.length).force(true);
-    }
-  }
-
-  private static List<Path> listFiles(Path directory) throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.toList();
     }
   }
 
