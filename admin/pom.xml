@@ -40,6 +40,10 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
+            <!-- Other modules resolve this artifact even in a build that skips the tests. -->
+            <configuration>
+              <skip>false</skip>
+            </configuration>
           </execution>
         </executions>
       </plugin>

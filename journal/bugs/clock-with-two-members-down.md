@@ -16,3 +16,5 @@ same holds while the quickest recent round trips to a majority take over a secon
 
 **Test.** `UncertainTimeTest`. `AgreedTimeTest.keyExpiresOnlyWhenAMajorityHasReachedItsTime` expected the old answers. It now checks that the
 keys still exist once the clocks agree again. `keyOutlivesTheFastestClockAndATimeToLiveStartsAtIt` keeps the old assertions, with clocks a second apart.
+
+**Open.** `ClockErrorTest.timeIsCertainDespiteOneWrongClockWhileTwoMembersAreDown` is expected to fail, and shows what remains.

@@ -18,3 +18,5 @@ A related mistake was found by reading: a member that had partly caught up hid i
 
 **Tests.** `LastSurvivorTest.keepsItsStoreWhenTheLogCannotBeOpened`, `RecoverySourceTest.restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment`, and in `RecoveryOperationsTest`
 `namesTheSetAsideDataOfAGroupWithoutALog` and `refusesACorruptLogOfUnknownLengthUnlessTheSourceHasReadmittedItsMember`.
+
+**Open.** `RecoverySourceTest.restoresTheEntriesBeforeACorruptUnflushedOne` is expected to fail, and shows what remains.

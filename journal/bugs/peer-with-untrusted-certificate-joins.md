@@ -14,3 +14,5 @@ an upgrade, so this stops a misconfigured member, but not a holder of the cluste
 
 **Tests.** `TlsSecurityTest`: `refusesADialingPeerUntilItsAuthorityIsTrusted`, `acceptsADialerWithoutACertificateOnlyForBackupsAndArchives`, and
 `acceptsADialingPeerWhoseCertificateIsOnlyForServers`.
+
+**Open.** `TlsSecurityTest.refusesTheLogToADialerThatHasOnlyTheClusterSecret` is expected to fail, and shows what remains.

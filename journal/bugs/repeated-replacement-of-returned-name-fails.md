@@ -15,3 +15,5 @@
 **Cost.** One request to each member before that refusal.
 
 **Test.** `ReturnedNameTest`.
+
+**Open.** `ReturnedNameTest.repeatsAReplacementAfterItsLeaderHasRestarted` is expected to fail, and shows what remains.

@@ -25,3 +25,5 @@ A member decides by the membership in its own log whether only the witness is mi
 **Cost.** While the witness is down, a recovery that another coordinator repeats waits 3 s again.
 
 **Test.** `WitnessWaitTest`. Without the check of the term or of the proven members, one of its two tests of an earlier expiry fails.
+
+**Open.** `WitnessWaitTest.restartsOfAllVotersDoNotExtendTheWait` is expected to fail, and shows what remains.

@@ -38,3 +38,5 @@ A recovery leaves such a seat absent. It never needs it: the seat matches no vol
 Delaying the promotion instead would have overlapped the sync with the copy. But a recovery with placeholders commits only through a promotion, and only a committed position may be synced, so that could deadlock.
 A seat that `force-recover` left absent has no generation either, and so also waits for one sync. The mutant is `REPLACEMENT_IS_NOT_SYNCED`.
 The two mutants of the address files now remove this sync too, since it would hide them.
+
+**One group.** `RetiredMembersTest.retiredNamesDoNotServeOnTheirOldVolumes` is expected to fail.

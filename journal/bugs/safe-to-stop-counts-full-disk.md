@@ -15,3 +15,5 @@ Reporting a stall at once was not tried: that flag also causes handovers and aff
 **What remains.** If a follower does not answer in time, the leader's status decides, as it does in the probe of an earlier build's leader. A disk is reported full only once a write needs space.
 
 **Tests.** `FullDiskStopSafetyTest` and `GroupAnalysisTest.aResponsiveVoterWithAFullDiskIsNoSpare`. Both failed without the fix.
+
+**Open.** `StopSafetyTest.memberWithAFullDiskThatAnswersLateIsNoSpare` is expected to fail, and shows what remains.

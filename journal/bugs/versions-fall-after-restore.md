@@ -11,3 +11,5 @@ Found by an independent test of the operator's tools, on real processes.
 **Cost.** `version_epoch` in a manifest, and `highest_epoch` in `restore.json`. A forced recovery that no backup in the directory has seen remains unknown, like any history that started elsewhere.
 
 **Test.** `MovedSlotsRestoreTest.aRestoredGroupStartsAboveTheEpochOfAnotherGroup`.
+
+**Open.** `MovedSlotsRestoreTest.aRestoredGroupStartsAboveAnEpochThatNoBackupHasSeen` is expected to fail, and shows what remains.

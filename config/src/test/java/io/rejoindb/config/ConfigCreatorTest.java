@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigCreatorTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 5, 1);
@@ -135,5 +136,14 @@ class ConfigCreatorTest {
     Files.writeString(secrets.getClusterSecretFile(), oldSecret + appendedLine);
 
     assertThatThrownBy(() -> new LoadedSecrets(secrets)).hasMessageContaining("two joined secrets");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A hash is the plain SHA-256 of its password",
+      withExceptions = AssertionError.class)
+  void saltsPasswordHashes() {
+    assertThat(PasswordHashes.formatLine(AccessRole.APPLICATION, "chosen"))
+        .isNotEqualTo(PasswordHashes.formatLine(AccessRole.APPLICATION, "chosen"));
   }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ballots that are interrupted, outdated or concurrent, and those that add and remove groups. */
 class BallotTest {
@@ -246,6 +247,20 @@ class BallotTest {
 
     assertThat(((BallotReply.Refused) reply).reason()).endsWith("run finalize-upgrade");
     assertThat(third.startMove(SLOTS, first).detail()).endsWith("run finalize-upgrade");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A ballot needs the report of every group",
+      withExceptions = AssertionError.class)
+  void forcedGroupServesWhileAnotherGroupIsLost() {
+    first.forceRecover(first.replica.log.size());
+    BallotCoordinator coordinator = cluster.createCoordinator(BallotGoal.ofGroups(GROUPS));
+    for (int round = 0; round < 20 && coordinator.findOutcome() == null; round++) {
+      List.of(first, second).forEach(group -> cluster.deliverRequest(coordinator, group));
+    }
+
+    assertThat(first.getOwnership().getConfirmedSlots().containsAll(SLOTS)).isTrue();
   }
 
   private BallotCoordinator startBallot(Phase lastPhase) {

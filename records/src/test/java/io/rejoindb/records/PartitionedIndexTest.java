@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records are in the slot of {r}, which is the only one that their group owns. */
 class PartitionedIndexTest {
@@ -277,6 +278,20 @@ class PartitionedIndexTest {
     rowGroup.moveSlots(SlotSet.ofRange(slot, slot), added);
     assertThat(lookUp("a")).isEqualTo("[{r}o]");
     assertThat(countRows()).isZero();
+  }
+
+  /** {@code restore-records} and {@code import} write each hash with {@code RJ.LOAD}. */
+  @Test
+  @ExpectedToFail(
+      value = "The build accepts a field that no later write may create",
+      withExceptions = AssertionError.class)
+  void recordThatPredatesItsIndexCanBeLoadedAgain() {
+    String load = "RJ.LOAD {r}o hash tag " + "x".repeat(4_500);
+    String expected = recordGroup.call(load);
+    createIndex();
+    recordGroup.call("DEL {r}o");
+
+    assertThat(recordGroup.call(load)).isEqualTo(expected);
   }
 
   private void createIndex() {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -607,6 +608,18 @@ class RecoverySourceTest {
     subject.volume.runMaintenance();
 
     assertThat(subject.readFrom(1)).isEqualTo(isCancelled ? ENTRIES : List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A log is restored only if the store covers its damage",
+      withExceptions = AssertionError.class)
+  void restoresTheEntriesBeforeACorruptUnflushedOne() throws IOException {
+    flipBit(listSegments("data-1/log").getFirst(), 7 * BLOCK + 40);
+
+    reopenAndRestoreLog();
+
+    assertThat(subject.readFrom(1)).startsWith(ENTRIES.getFirst());
   }
 
   private void assertReportsUnrestorableEnd(LogEntry lastEntry) throws IOException {

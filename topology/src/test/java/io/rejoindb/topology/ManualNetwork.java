@@ -3,6 +3,7 @@ package io.rejoindb.topology;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
 
 /** Gossip agents with a clock that only the test advances. */
 final class ManualNetwork {
+  PeerProtocol protocol = PeerProtocol.LATEST;
+
   private final ClusterLayout layout;
   private final TreeMap<Duration, Queue<Runnable>> tasksByTime = new TreeMap<>();
   private final Map<MemberAddress, Replica> replicas = new HashMap<>();
@@ -129,6 +132,11 @@ final class ManualNetwork {
     @Override
     public void addCloseListener(Runnable listener) {
       closeListeners.add(listener);
+    }
+
+    @Override
+    public PeerProtocol getProtocol() {
+      return protocol;
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a replica gives its slot map to a client. The seed is a follower of group 0. */
 class SlotMapConfirmerTest {
@@ -206,6 +207,42 @@ class SlotMapConfirmerTest {
     getLeader(0).ownership = createInitialOwnership(0).withNeedsConfirmation(true);
 
     assertThat(isMapConfirmed()).isFalse();
+  }
+
+  /**
+   * Group 2 was added, has taken the slots of the removed group 1, and waits after a cold start.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Only a serving leader publishes the claims of its group",
+      withExceptions = AssertionError.class)
+  void confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader() {
+    GroupId removed = new GroupId(1);
+    ClusterLayout changed =
+        new ClusterLayout("orders", 2, GROUP_SIZE, 0).withAddedGroups(1).withoutGroup(removed);
+    ManualNetwork restarted = new ManualNetwork(changed);
+    List<ManualNetwork.Replica> members = restarted.startAllReplicas();
+    BallotState ballot = BallotState.NONE.withAssignment(GroupList.ofLayout(changed));
+    SlotOwnership acquired =
+        SlotOwnership.createInitial(List.of())
+            .assignSlots(new SlotSet(changed.getInitialSlots(removed)), SlotEpoch.fromLong(1), null)
+            .withBallotState(ballot);
+    members
+        .subList(GROUP_SIZE, members.size())
+        .forEach(member -> member.agent.onOwnershipChanged(acquired));
+    ManualNetwork.Replica leader = members.getFirst();
+    MemberAddress self = leader.topology.getSelf();
+    leader.ownership =
+        SlotOwnership.createInitial(changed.getInitialSlots(new GroupId(0)))
+            .withBallotState(ballot);
+    leader.agent.onLeaderChanged(new LeaderHint(self.name(), self.address(), new Term(1)));
+    restarted.advanceTime(Duration.ofMinutes(1));
+
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    leader.agent.confirmSlotMap(Set.of(), result::complete);
+    restarted.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(result.resultNow()).isTrue();
   }
 
   private void emptyLastGroup() {

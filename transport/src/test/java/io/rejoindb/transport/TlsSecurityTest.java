@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class TlsSecurityTest {
@@ -188,6 +189,16 @@ class TlsSecurityTest {
         files.privateKeyFile(), PosixFilePermissions.fromString("rw-r--r--"));
 
     assertReloadFails("chmod 600");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The tools have no certificate, so none is required for the log",
+      withExceptions = AssertionError.class)
+  void refusesTheLogToADialerThatHasOnlyTheClusterSecret() {
+    try (TestProcess initiator = startInitiator(TlsSecurity.createOutboundOnly(files))) {
+      assertThatThrownBy(() -> connectAsTool(initiator));
+    }
   }
 
   /** Checks that the files are refused at a start and at a reload, and that the last set works. */

@@ -1,10 +1,13 @@
 package io.rejoindb.acceptance.operations;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Launchers;
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.backup.live.ClusterBackup;
 import io.rejoindb.client.Commands;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.Directories;
@@ -14,10 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileModesTest {
   @RegisterExtension final Clusters clusters = new Clusters();
@@ -53,6 +59,29 @@ class FileModesTest {
     cluster.killAll();
 
     assertPrivate(directories);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup is a copy of the store's files",
+      withExceptions = AssertionError.class)
+  void backupHoldsNoValueInPlainText() throws Exception {
+    LocalCluster cluster = clusters.startWithStableLeaders(1, 0);
+    byte[] incompressible = new byte[32 << 10];
+    new Random(1).nextBytes(incompressible);
+    clusters.connect(cluster).execute(Commands.set("order", incompressible));
+    Path backups = clusters.createDirectory();
+    var options = new ClusterBackup.Options(1, Long.MAX_VALUE, Duration.ofMinutes(1), _ -> {});
+
+    ClusterBackup.createBackup(AdminClient.open(cluster.getConfig()), backups, options);
+
+    String sample = new String(incompressible, 1_000, 32, ISO_8859_1);
+    assertThat(Directories.listTree(backups))
+        .filteredOn(Files::isRegularFile)
+        .allSatisfy(file ->
+            assertThat(Files.readString(file, ISO_8859_1).contains(sample))
+                .as("%s holds the value", file)
+                .isFalse());
   }
 
   private static void runCommand(Launcher launcher, Object... arguments) throws Exception {

@@ -14,6 +14,7 @@ import java.time.Instant;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReturnedNameTest {
   private static final MemberName INITIAL_NAME = new MemberName("orders-0-2");
@@ -33,6 +34,19 @@ class ReturnedNameTest {
 
     cluster.events.add(createReplacementEvent("orders-0-2"));
     assertThatNoException().isThrownBy(command);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without the leader's event, the state equals that before a run with swapped names",
+      withExceptions = AssertionError.class)
+  void repeatsAReplacementAfterItsLeaderHasRestarted(@TempDir Path directory) throws IOException {
+    MemberReplacer replacer = new MemberReplacer(FakeCluster.createHealthy(directory, 2).client);
+
+    assertThatNoException()
+        .isThrownBy(() ->
+            replacer.replaceMember(
+                INTERIM_NAME, INITIAL_NAME, FakeCluster.createPoller(Duration.ZERO)));
   }
 
   private static RecentEvents.Event createReplacementEvent(String newName) {

@@ -303,6 +303,24 @@ class MovedSlotsRestoreTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only the backups tell the epochs of the other groups",
+      withExceptions = AssertionError.class)
+  void aRestoredGroupStartsAboveAnEpochThatNoBackupHasSeen() throws IOException {
+    cluster.getGroup(1).enterEpoch(2).writeKey("{a}recovered", 9);
+    archiveAllGroups(10);
+
+    try (PortRange unusedPorts = PortRange.reserve(64);
+        LocalDisk disk =
+            LocalDisk.lock(restoreVolume(restoreConfig(unusedPorts.getBasePort()), backups))) {
+      VolumeReport report =
+          VolumeInspector.inspectVolume(
+              disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
+      assertThat(report.states().get(new GroupId(2)).history().epoch()).isGreaterThan(2);
+    }
+  }
+
   private ClusterConfig restoreConfig(int basePort) throws IOException {
     return restoreConfig(basePort, cluster.selectTime(7));
   }

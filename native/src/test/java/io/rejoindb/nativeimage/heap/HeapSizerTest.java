@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapSizerTest {
   private static final long SECOND_NANOS = 1_000_000_000;
@@ -69,6 +70,22 @@ class HeapSizerTest {
     sizer.recordCompleteCollection(10 << 20);
 
     assertThat(sizer.computeSpareBytes(oldMib << 20, freeMib << 20)).isEqualTo(expectedMib << 20);
+  }
+
+  /** Copying the largest eden takes about as long as a standby waits for its leader. */
+  @Test
+  @ExpectedToFail(
+      value = "Eden follows the allocation rate alone",
+      withExceptions = AssertionError.class)
+  void edenStaysSmallWhileAllOfItSurvives() {
+    long oldBytes = 0;
+    for (int count = 0; count < 5; count++) {
+      nowNanos += SECOND_NANOS / 100;
+      oldBytes += sizer.getEdenBytes();
+      sizer.recordYoungCollection(nowNanos, oldBytes, 256 << 20);
+    }
+
+    assertThat(sizer.getEdenBytes()).isLessThan(HeapSizer.MAX_EDEN_BYTES / 2);
   }
 
   private void fillEdenRepeatedly(long mibPerSecond, long limitMib) {

@@ -1,6 +1,7 @@
 package io.rejoindb.records.keyspace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.rejoindb.config.ClusterDimensions;
 import io.rejoindb.config.GroupSettings;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenTableTest {
   private static final TokenResult RESULT = TokenResult.of(0, 7, Reply.OK);
@@ -119,6 +121,22 @@ class TokenTableTest {
     }
 
     assertThat(writer.getTokens().findResults(createToken(1))).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Imported results count towards the limit of the target's own tokens",
+      withExceptions = AssertionError.class)
+  void importedResultsLeaveRoomForNewTokens() {
+    TokenPolicy policy = new TokenPolicy(TokenPolicy.DEFAULT.window(), 1_000);
+    KeyspaceWriter target = new KeyspaceWriter(keyspace.overlay, policy, new OwnershipCache());
+    for (int number = 0; number < 100; number++) {
+      target.beginRequest(null);
+      target.getTokens().importResult(new TokenTable.StoredToken(createToken(number), RESULT));
+      target.getEntries().sealEntry();
+    }
+
+    assertThatNoException().isThrownBy(target.getTokens()::checkCapacity);
   }
 
   private KeyspaceWriter startServerSession() {

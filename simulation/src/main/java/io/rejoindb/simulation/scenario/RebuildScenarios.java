@@ -129,7 +129,7 @@ final class RebuildScenarios {
     }
   }
 
-  private static void rebuildGroup(Script script) {
+  static void rebuildGroup(Script script) {
     requestBaseLog(script, "A");
     script.getGroup().operator().forceRecover();
     script.requireConvergence();

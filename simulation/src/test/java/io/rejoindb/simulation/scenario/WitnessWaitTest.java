@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the bounded wait for a silent witness starts and ends. */
 class WitnessWaitTest {
@@ -115,5 +116,24 @@ class WitnessWaitTest {
     script.restart("W");
 
     script.requireRefusal();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The timers of the wait are only in memory",
+      withExceptions = AssertionError.class)
+  void restartsOfAllVotersDoNotExtendTheWait() {
+    script.cutPower("W");
+    boolean isServing = false;
+    for (int count = 0; count < 10 && !isServing; count++) {
+      script.cutPower("ABCDE");
+      script.restart("ABCDE");
+      isServing =
+          environment
+              .loop()
+              .runUntil(() -> !group.cluster().listServingCores().isEmpty(), WITNESS_DELAY * 4 / 5);
+    }
+
+    assertThat(isServing).isTrue();
   }
 }

@@ -1,0 +1,32 @@
+package io.rejoindb.admin.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.admin.FakeCluster;
+import io.rejoindb.admin.FakeProcess;
+import io.rejoindb.admin.protocol.ProcessStatus;
+import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.consensus.model.MemberName;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class StopSafetyTest {
+  @Test
+  @ExpectedToFail(
+      value = "Without a member's own status, the leader's view of it decides",
+      withExceptions = AssertionError.class)
+  void memberWithAFullDiskThatAnswersLateIsNoSpare(@TempDir Path directory) throws IOException {
+    FakeCluster cluster =
+        FakeCluster.createHealthy(directory, new ClusterLayout("orders", 1, 3, 0));
+    FakeProcess full = cluster.getProcess("orders-0-1");
+    full.state = ProcessStatus.State.DISK_FULL;
+    full.failureKind = StatusFailure.Kind.NO_ANSWER;
+
+    assertThat(cluster.client.checkSafeToStop(Set.of(new MemberName("orders-0-2"))).safe())
+        .isFalse();
+  }
+}

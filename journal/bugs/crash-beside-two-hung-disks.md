@@ -1,0 +1,11 @@
+# A crash soon after two disks have hung stops the group
+
+**Found by** the project's own analysis.
+
+**How it shows.** Two disks hang for good, and a third member crashes within 30 s. The group waits until `declare-lost`.
+
+**Cause.** The two members keep their votes until the absence timeout, so the crash leaves no quorum, and the recovery needs their reports.
+
+**Open.** No fix has been tried yet. An earlier demotion would cost the votes of disks that only stall.
+
+**Test.** `SilentMemberTest.groupSurvivesACrashSoonAfterTwoDisksHaveHung` is expected to fail.

@@ -1,0 +1,11 @@
+# A snapshot whose source's disk hangs restarts after 45 s instead of 30
+
+**Found by** an independent test of disk faults.
+
+**How it shows.** The source's disk hung after a copy had run for over 25 s. Another source took over after 45.6 s; after a killed source, it took 30.3 s.
+
+**Cause.** `ImageDownloader` checks its resume deadline only between attempts, and each attempt waits 20 s for a checkpoint.
+
+**Open.** No fix has been tried yet. The deadline could also bound each attempt's wait.
+
+**Test.** None. The timeouts are constants in real time, so a test would depend on the load of its machine.

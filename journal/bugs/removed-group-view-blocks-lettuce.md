@@ -1,0 +1,11 @@
+# A removed group's last view makes Lettuce's `KEYS` and failovers fail
+
+**Found by** an independent test of a whole site.
+
+**How it shows.** The leader of a removed group was stopped before its followers. From then on, Lettuce's `KEYS` was refused, and a call to another group's crashed leader could wait for its whole timeout.
+
+**Cause.** The group's last view names a lost leader, and gossip keeps it until the whole cluster restarts. `LettuceReroutes` reads all views, and omits no lost leader unless each of their groups confirms that.
+
+**Open.** No fix has been tried yet. The views of removed groups could be dropped, and each group confirm its own omissions.
+
+**Test.** `LettuceReroutesTest.removedGroupDoesNotPreventTheOmissionOfALostLeader` is expected to fail.

@@ -1,0 +1,126 @@
+package io.rejoindb.simulation.scenario;
+
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.invariant.Checkers;
+import io.rejoindb.simulation.kernel.Environment;
+import io.rejoindb.simulation.kernel.Trace;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A group with the default timeouts, of which a process or a disk stays silent. */
+class SilentMemberTest {
+  private final Environment environment = Environment.create(0, Trace.Output.NONE);
+
+  @Test
+  void groupSurvivesConsecutivePlannedStops() {
+    assertThat(writeAfterPlannedStops(SECOND)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each shutdown barrier counts the other stopping process as a voter",
+      withExceptions = AssertionError.class)
+  void groupSurvivesSimultaneousPlannedStops() {
+    assertThat(writeAfterPlannedStops(0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The silent member may hold the last copy of a write",
+      withExceptions = AssertionError.class)
+  void groupRecoversFromAPowerCutWithoutOneMember() {
+    Script script = createGroup(5);
+    script.cutPower("ABCDEW");
+    script.restart("ABCDW");
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Members with hung disks keep their votes until the absence timeout",
+      withExceptions = AssertionError.class)
+  void groupSurvivesACrashSoonAfterTwoDisksHaveHung() {
+    Script script = createGroup(5);
+    script.setDisksHung("DE", true);
+    script.requireWrite();
+    environment.loop().runFor(10 * SECOND);
+    script.cutPower("B");
+    script.restart("B");
+    script.submitWrites();
+    environment.loop().runFor(60 * SECOND);
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A recovery promotes no learner, so it needs the witness",
+      withExceptions = AssertionError.class)
+  void groupRecoversIfItsWitnessStopsDuringAnAdmission() {
+    Script script = createGroup(3);
+    script.cutPower("C");
+    script.dropMessages((_, _, message) -> {
+      if (message instanceof Message.Append append
+          && append.entries().stream().anyMatch(MembershipEntry.class::isInstance)) {
+        script.listProcesses("W").forEach(ReplicaProcess::pause);
+      }
+      return false;
+    });
+    script.restart("C");
+    script.require("the witness is paused", script.listProcesses("W").getFirst()::isPaused);
+    environment.loop().runFor(60 * SECOND);
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only writes to a volume are timed, and an idle leader has none",
+      withExceptions = AssertionError.class)
+  void leaderWithAHungDiskHandsOverUnderReads() {
+    Script script = createGroup(5);
+    script.setDisksHung("A", true);
+    ReplicaProcess leader = script.listProcesses("A").getFirst();
+    for (int second = 0; second < 30 && leader.getCore().getSession() != null; second++) {
+      script.submitRead(leader);
+      environment.loop().runFor(SECOND);
+    }
+
+    assertThat(leader.getCore().getSession()).as("the session of A").isNull();
+  }
+
+  /** Stops a follower and, after {@code interval}, the witness, and restarts both. */
+  private boolean writeAfterPlannedStops(long interval) {
+    Script script = createGroup(5);
+    script.partition("E");
+    script.listProcesses("B").getFirst().stopAfterBarrier(SECOND / 10);
+    environment.loop().runFor(interval);
+    script.listProcesses("W").getFirst().stopAfterBarrier(SECOND / 10);
+    script.require(
+        "B and W exit",
+        () -> script.listProcesses("BW").stream().noneMatch(ReplicaProcess::isRunning));
+    script.restart("BW");
+    return script.tryWrite();
+  }
+
+  private Script createGroup(int dataMemberCount) {
+    Script script =
+        new Script(
+            Group.create(
+                environment,
+                new Group.Shape(dataMemberCount, 1),
+                Scenario.createSettings(Timing.DEFAULT),
+                Checkers.Scope.ALL));
+    script.createGroup("A");
+    script.activateLatestFormat();
+    return script;
+  }
+}
