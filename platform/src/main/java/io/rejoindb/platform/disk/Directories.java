@@ -33,18 +33,18 @@ public final class Directories {
     return listChildren(directory).isEmpty();
   }
 
+  /** Unlike {@link Files#list}, it reports a failed read as an {@link IOException}. */
   public static List<Path> listChildren(Path directory) throws IOException {
-    return collectPaths(Files.list(directory));
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
   }
 
   /** Lists {@code directory} and everything below it, parents before their children. */
   public static List<Path> listTree(Path directory) throws IOException {
-    return collectPaths(Files.walk(directory));
-  }
-
-  /** Closes {@code paths}, and rethrows a failed read of a directory as a checked exception. */
-  private static List<Path> collectPaths(Stream<Path> paths) throws IOException {
-    try (paths) {
+    try (Stream<Path> paths = Files.walk(directory)) {
       return paths.toList();
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
