@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,9 +9,11 @@ import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.backup.export.RecordImport;
 import io.rejoindb.backup.export.RecordWriter;
+import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +21,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +97,31 @@ class ImportOrderTest {
     });
 
     assertThat(readValue()).isEqualTo(2);
+  }
+
+  /** Few bytes of random scores are much work, so a full window of calls overloads the leader. */
+  @Test
+  void aLargeSortedSetIsImportedAtTheDefaultRate() throws Exception {
+    int memberCount = 500_000;
+    Random random = new Random(1);
+    String members =
+        IntStream.range(0, memberCount)
+            .mapToObj(index -> "\"member-%d\":\"%d\"".formatted(index, random.nextInt()))
+            .collect(Collectors.joining(","));
+    Path file =
+        Files.writeString(
+            base.resolveSibling("ranking"),
+            "{\"kind\":\"collection\",\"key\":\"ranking\",\"type\":\"zset\",\"fields\":{%s}}"
+                .formatted(members));
+
+    Cli.assertSucceeds(
+        "import",
+        "--config=" + cluster.getConfig().getFile(),
+        "--progress-directory=" + progressDirectory,
+        file);
+
+    assertThat(client.execute(Command.read("ZCARD".getBytes(UTF_8), "ranking".getBytes(UTF_8))))
+        .isEqualTo(Reply.integer(memberCount));
   }
 
   private interface FileAction {

@@ -9,7 +9,7 @@ import io.rejoindb.consensus.model.LogIndex;
  *     archive has no time
  */
 public record ArchiveEnd(LogIndex index, long timeMillis) {
-  ArchiveEnd addFrame(ArchiveFrame frame) {
+  public ArchiveEnd addFrame(ArchiveFrame frame) {
     LogIndex lastIndex = frame.getLastPosition().index();
     return new ArchiveEnd(
         lastIndex.isAfter(index) ? lastIndex : index, Math.max(timeMillis, frame.getEndMillis()));

@@ -7,6 +7,7 @@ import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.consensus.model.GroupId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class LatestBackup {
   private volatile @Nullable NamedBackup backup;
   private volatile @Nullable BackupManifest unusableManifest;
   private volatile boolean isFirstPassPending = true;
+  private final Set<GroupId> handledRemovals = new HashSet<>();
   private String readName = "";
   private long readNanos;
 
@@ -83,8 +85,15 @@ final class LatestBackup {
   /** Gives up a backup from before a removal, since the group's release may not be archived. */
   void checkRemovals(Set<GroupId> removedGroups) {
     BackupManifest manifest = findManifest();
-    if (manifest != null && !removedGroups.stream().allMatch(manifest.layout()::isRemoved)) {
-      unusableManifest = manifest;
+    if (manifest == null) {
+      return;
+    }
+    for (GroupId group : removedGroups) {
+      // A backup omits a cancelled addition, so another one would lack that removal too.
+      if (!manifest.layout().isRemoved(group)
+          && (group.value() < manifest.layout().getGroupIdLimit() || handledRemovals.add(group))) {
+        unusableManifest = manifest;
+      }
     }
   }
 

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.Poller;
 import io.rejoindb.backup.live.RateLimiter;
 import io.rejoindb.client.Command;
+import io.rejoindb.client.ErrorReplyException;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.client.RejoinException;
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.feed.Change;
@@ -35,6 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class RecordWriter {
   private static final int MAX_PENDING_COUNT = 512;
   private static final int MAX_PENDING_BYTES = 4 << 20;
+
+  /** The keys and elements in flight, which can be seconds of work in few bytes. */
+  private static final int MAX_PENDING_NAME_COUNT = 16 << 10;
+
+  private static final Duration OVERLOAD_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int FIELD_OVERHEAD_BYTES = 64;
 
@@ -56,6 +64,7 @@ public final class RecordWriter {
       boolean overwrites, int recordsPerSecond, int parallelism, Consumer<String> progress) {}
 
   private record PendingCall(
+      Command<Reply> command,
       CompletableFuture<Reply> reply,
       List<ByteBuffer> names,
       long byteCount,
@@ -66,6 +75,8 @@ public final class RecordWriter {
   private final RateLimiter limiter;
   private final Queue<PendingCall> pendingCalls = new ArrayDeque<>();
   private final Set<ByteBuffer> pendingNames = new HashSet<>();
+  private final Consumer<String> progress;
+  private int maxPendingCount = MAX_PENDING_COUNT;
   private long pendingBytes;
   private long writtenCount;
   private long keptCount;
@@ -82,6 +93,7 @@ public final class RecordWriter {
   RecordWriter(RejoinClient client, Options options) {
     this.client = client;
     overwrites = options.overwrites();
+    progress = options.progress();
     limiter = new RateLimiter(options.recordsPerSecond());
   }
 
@@ -208,13 +220,14 @@ public final class RecordWriter {
     byte[][] arguments = encodeWords(words);
     long byteCount = waitForRate(arguments);
     // Concurrent calls take effect in any order, so a repeated name waits for its earlier call.
-    while (pendingCalls.size() >= MAX_PENDING_COUNT
+    while (pendingCalls.size() >= maxPendingCount
+        || pendingNames.size() >= MAX_PENDING_NAME_COUNT
         || pendingBytes >= MAX_PENDING_BYTES
         || names.stream().anyMatch(pendingNames::contains)) {
       waitForOldestCall();
     }
-    pendingCalls.add(
-        new PendingCall(client.submit(Command.write(arguments)), names, byteCount, onReply));
+    Command<Reply> command = Command.write(arguments);
+    pendingCalls.add(new PendingCall(command, client.submit(command), names, byteCount, onReply));
     pendingNames.addAll(names);
     pendingBytes += byteCount;
   }
@@ -236,7 +249,29 @@ public final class RecordWriter {
     PendingCall call = pendingCalls.remove();
     call.names().forEach(pendingNames::remove);
     pendingBytes -= call.byteCount();
-    call.onReply().accept(waitForReply(call.reply()));
+    call.onReply().accept(waitForAcceptance(call));
+    maxPendingCount = Math.min(MAX_PENDING_COUNT, maxPendingCount + 1);
+  }
+
+  /** Repeats a call that an overloaded leader has refused, and then keeps fewer in flight. */
+  private Reply waitForAcceptance(PendingCall call) {
+    Poller poller = null;
+    for (CompletableFuture<Reply> reply = call.reply(); ; reply = client.submit(call.command())) {
+      try {
+        return waitForReply(reply);
+      } catch (ErrorReplyException refusal) {
+        String message = String.valueOf(refusal.getMessage());
+        if (!OverloadErrors.isOverload(new Reply.SimpleError(message))) {
+          throw refusal;
+        }
+        maxPendingCount = Math.max(1, maxPendingCount / 2);
+        if (poller == null) {
+          poller = new Poller(OVERLOAD_TIMEOUT, progress);
+        } else {
+          poller.waitFor("the end of an overload: " + message);
+        }
+      }
+    }
   }
 
   static Reply waitForReply(CompletableFuture<Reply> reply) {

@@ -51,16 +51,28 @@ public final class ListedGroups {
           .filter(Objects::nonNull)
           .forEach(namedGroups::add);
     }
-    namedGroups.addAll(removedGroups);
     for (GroupId group : namedGroups) {
       idLimit = Math.max(idLimit, group.value() + 1);
     }
+    ClusterLayout named = createLayout(configured, idLimit, removedGroups);
+    int removedIdLimit =
+        removedGroups.stream().mapToInt(group -> group.value() + 1).max().orElse(0);
+    ClusterLayout extended =
+        createLayout(configured, Math.max(idLimit, removedIdLimit), removedGroups);
+    // A group that was cancelled before its creation shows nothing about those with lower ids.
+    return extended.getGroups().equals(named.getGroups()) ? extended : named;
+  }
+
+  private static ClusterLayout createLayout(
+      ClusterLayout configured, int minIdLimit, Set<GroupId> removedGroups) {
     List<Integer> additionSizes = new ArrayList<>();
     Iterator<Integer> configuredSizes = configured.changes().additionSizes().iterator();
-    for (int count = configured.initialGroupCount(); count < idLimit; ) {
-      additionSizes.add(configuredSizes.hasNext() ? configuredSizes.next() : idLimit - count);
+    int count = configured.initialGroupCount();
+    while (count < minIdLimit) {
+      additionSizes.add(configuredSizes.hasNext() ? configuredSizes.next() : minIdLimit - count);
       count += additionSizes.getLast();
     }
-    return configured.withChanges(new GroupChanges(additionSizes, removedGroups));
+    return configured.withChanges(
+        new GroupChanges(additionSizes, new TreeSet<>(removedGroups).headSet(new GroupId(count))));
   }
 }

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds, for each slot, the last state of any group's backup and archive that owns it. */
 public final class FormerOwners {
@@ -27,11 +28,17 @@ public final class FormerOwners {
   private final List<State> states = new ArrayList<>();
   private final Map<GroupId, SlotOwnership> lastOwnershipByGroup = new HashMap<>();
 
-  /** The limit of {@code backup} is ignored. */
-  public FormerOwners(RestorePoint backup) throws IOException {
+  /**
+   * The limit of {@code backup} is ignored. The archives of {@code damagedGroups} count up to their
+   * first damage.
+   */
+  public FormerOwners(RestorePoint backup, Set<GroupId> damagedGroups) throws IOException {
     this.backup = backup;
     for (GroupId group : backup.manifest().layout().getGroups()) {
-      ArchiveEnd end = LatestCut.findEnd(backup, group);
+      ArchiveEnd end =
+          damagedGroups.contains(group)
+              ? LatestCut.findIntactEnd(backup, group)
+              : LatestCut.findEnd(backup, group);
       SlotOwnership ownership = backup.manifest().getOwnership(backup.getBackup(group));
       for (OwnershipEvent event : selectEnd(group, end).readOwnershipEvents(group)) {
         LogIndex previousIndex = new LogIndex(event.index().value() - 1);

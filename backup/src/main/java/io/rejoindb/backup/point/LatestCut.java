@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.backup.archive.ArchiveEnd;
+import io.rejoindb.backup.archive.ArchiveFrame;
 import io.rejoindb.backup.archive.GroupArchive;
 import io.rejoindb.backup.archive.OwnershipEvent;
 import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
@@ -58,6 +59,22 @@ final class LatestCut {
     }
     ArchiveEnd end = archive.findEnd(copy.position().index());
     return new ArchiveEnd(end.index(), Math.max(end.timeMillis(), backupEnd.timeMillis()));
+  }
+
+  /** Like {@link #findEnd}, but reads every segment, and stops at damaged or missing entries. */
+  static ArchiveEnd findIntactEnd(RestorePoint point, GroupId group) throws IOException {
+    ArchiveEnd lastEnd = findEnd(point, group);
+    ArchiveEnd end = getBackupEnd(point, group);
+    GroupArchive archive = point.getArchive(group);
+    for (String name : archive.listSegmentsFrom(end.index())) {
+      for (ArchiveFrame frame : archive.readSegment(name).frames()) {
+        if (end.index().isAtLeast(lastEnd.index()) || frame.after().index().isAfter(end.index())) {
+          return end;
+        }
+        end = end.addFrame(frame);
+      }
+    }
+    return end;
   }
 
   private static ArchiveEnd getBackupEnd(RestorePoint point, GroupId group) {

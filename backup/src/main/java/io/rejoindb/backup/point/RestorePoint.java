@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -88,6 +89,34 @@ public record RestorePoint(
               .min(Comparator.naturalOrder())
               .orElse(manifest.startedAt());
     };
+  }
+
+  /** Returns the same time from the preceding backup, if {@code group} has one archive in both. */
+  public Optional<RestorePoint> findEarlierEquivalent(GroupId group) throws IOException {
+    if (!(limit instanceof ReplayLimit.Time(Instant time))) {
+      return Optional.empty();
+    }
+    for (String name : repository.listNames().reversed()) {
+      BackupManifest earlier =
+          name.compareTo(backupName) < 0 ? repository.tryReadManifest(name, _ -> {}) : null;
+      if (earlier != null && earlier.isUsableAt(time) && earlier.findGroup(group).isPresent()) {
+        return Optional.of(new RestorePoint(repository, name, earlier, limit))
+            .filter(point -> point.getArchive(group).equals(getArchive(group)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Reads the whole archive of {@code group} after the backup. */
+  public boolean hasDamagedArchive(GroupId group) throws IOException {
+    return LatestCut.findEnd(this, group)
+        .index()
+        .isAfter(LatestCut.findIntactEnd(this, group).index());
+  }
+
+  /** Returns the last entry of {@code group} before the first damaged or missing one. */
+  public RestorePoint selectIntactEnd(GroupId group) throws IOException {
+    return withLimit(new ReplayLimit.Ends(Map.of(group, LatestCut.findIntactEnd(this, group))));
   }
 
   /** Names the backup and the time, and the groups whose archives end early. */

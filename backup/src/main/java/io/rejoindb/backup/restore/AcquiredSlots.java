@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -30,12 +31,18 @@ public record AcquiredSlots(
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** Adds the slots to {@code store}, which has {@code point} of the group, and returns them. */
-  public SlotSet addSlots(RestorePoint point, RestoredStore store) throws IOException {
-    FormerOwners owners = new FormerOwners(point);
+  /**
+   * Adds the slots to {@code store}, which has {@code point} of the group, and returns them.
+   *
+   * @param damagedGroups those whose archives count up to their first damage
+   */
+  public SlotSet addSlots(RestorePoint point, RestoredStore store, Set<GroupId> damagedGroups)
+      throws IOException, DamagedArchiveException {
+    FormerOwners owners = new FormerOwners(point, damagedGroups);
     SlotSet addedSlots = SlotSet.EMPTY;
     for (FormerOwners.Copy copy : owners.findCopies(findUnclaimedSlots(owners))) {
-      try (RestoredStore source = RestoredStore.open(copy.point(), copy.group(), workDirectory)) {
+      try (RestoredStore source =
+          RestoredStore.openComplete(copy.point(), copy.group(), workDirectory)) {
         store.importSlots(
             source, copy.slots(), GroupSettings.fromConfig(client.getConfig(), group));
       }

@@ -79,8 +79,20 @@ public final class RestoredStore implements AutoCloseable {
   public static RestoredStore open(RestorePoint point, GroupId group, Path workDirectory)
       throws IOException {
     GroupBackup backup = point.getBackup(group);
-    if (!backup.position().equals(LogPosition.ZERO)) {
-      point.repository().verifyGroup(point.backupName(), backup);
+    try {
+      if (!backup.position().equals(LogPosition.ZERO)) {
+        point.repository().verifyGroup(point.backupName(), backup);
+      }
+    } catch (AdminException damage) {
+      RestorePoint earlier = point.findEarlierEquivalent(group).orElseThrow(() -> damage);
+      try {
+        return open(earlier, group, workDirectory);
+      } catch (AdminException failure) {
+        throw new AdminException(
+            "%s; %s cannot replace it: %s"
+                .formatted(damage.getMessage(), earlier.backupName(), failure.getMessage()),
+            failure);
+      }
     }
     RestoredStore restored =
         new RestoredStore(
@@ -94,6 +106,24 @@ public final class RestoredStore implements AutoCloseable {
           workDirectory + " has no space left for the records of group " + group, failure);
     } catch (IOException | RuntimeException failure) {
       restored.close();
+      throw failure;
+    }
+  }
+
+  /** Like {@link #open}, but requires a complete replay, and tells damage from other failures. */
+  public static RestoredStore openComplete(RestorePoint point, GroupId group, Path workDirectory)
+      throws IOException, DamagedArchiveException {
+    try {
+      RestoredStore restored = open(point, group, workDirectory);
+      if (restored.gap != null) {
+        restored.close();
+        throw restored.gap;
+      }
+      return restored;
+    } catch (AdminException failure) {
+      if (point.hasDamagedArchive(group)) {
+        throw new DamagedArchiveException(group, failure);
+      }
       throw failure;
     }
   }

@@ -34,6 +34,13 @@ class ListedGroupsTest {
         .containsExactly(0, 1, 2, 3);
   }
 
+  @Test
+  void aCancelledGroupDoesNotListTheRestOfItsAddition() {
+    ClusterLayout configured = INITIAL.withAddedGroups(2).withoutGroup(new GroupId(3));
+
+    assertThat(listGroups(configured, Map.of(new GroupId(0), NO_SLOTS))).containsExactly(0, 1);
+  }
+
   private static SlotOwnership assignGroups(int ballotNumber, GroupList groups) {
     return NO_SLOTS.withBallotState(new BallotState(SlotBallot.NONE, ballotNumber, groups, 0));
   }

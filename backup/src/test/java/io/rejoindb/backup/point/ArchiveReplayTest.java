@@ -1,5 +1,6 @@
 package io.rejoindb.backup.point;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +9,12 @@ import io.rejoindb.backup.ArchivedCluster;
 import io.rejoindb.backup.archive.ArchiveWriter;
 import io.rejoindb.backup.archive.BackupDirectory;
 import io.rejoindb.backup.archive.GroupArchive;
+import io.rejoindb.backup.restore.DamagedArchiveException;
+import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.platform.disk.DiskFile;
 import java.io.IOException;
@@ -19,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +50,47 @@ class ArchiveReplayTest {
   @AfterEach
   void closeCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void anEarlierBackupReplacesOneWithADamagedTable() throws IOException {
+    cluster.createBackup(3);
+    group.writeKey("second", 4).archiveAt(4, 6);
+    try (Stream<Path> files = Files.walk(backups.resolve("backup-000002"))) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[0] ^= 1;
+      Files.delete(table);
+      Files.write(table, bytes);
+    }
+
+    assertThat(restoreKeys(5)).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  void aRebuildCanEndBeforeADamagedSegment() throws Exception {
+    group.restartArchiver();
+    group.writeKey("lost", 3).archiveAt(3);
+    Path segment =
+        group.archive.readSegment(group.archive.listSegmentsFrom(LogIndex.ZERO).getLast()).file();
+    group.restartArchiver();
+    group.writeKey("later", 4).archiveAt(5);
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(segment, bytes);
+    GroupId id = new GroupId(0);
+    RestorePoint point = cluster.getPoints().selectGroupEnd(id);
+
+    assertThatThrownBy(() -> RestoredStore.openComplete(point, id, workDirectory))
+        .isInstanceOf(DamagedArchiveException.class);
+    List<String> keys = new ArrayList<>();
+    try (RestoredStore store =
+        RestoredStore.openComplete(point.selectIntactEnd(id), id, workDirectory)) {
+      store.scanRecords(
+          SlotSet.ALL, new byte[0], write -> keys.add(new String(write.key(), UTF_8)));
+    }
+
+    assertThat(keys).containsExactly("first");
   }
 
   @Test

@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,7 +114,8 @@ class MovedSlotsRestoreTest {
     RestorePoint point = cluster.getPoints().selectGroupEnd(new GroupId(1));
 
     List<String> keys = new ArrayList<>();
-    for (FormerOwners.Copy copy : new FormerOwners(point).findCopies(SlotSet.ofRange(3300, 3300))) {
+    for (FormerOwners.Copy copy :
+        new FormerOwners(point, Set.of()).findCopies(SlotSet.ofRange(3300, 3300))) {
       try (RestoredStore source = RestoredStore.open(copy.point(), copy.group(), directory)) {
         source.scanRecords(
             copy.slots(), new byte[0], write -> keys.add(new String(write.key(), UTF_8)));

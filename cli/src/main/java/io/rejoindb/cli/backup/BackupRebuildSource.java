@@ -9,6 +9,7 @@ import io.rejoindb.backup.point.RestorePoint;
 import io.rejoindb.backup.restore.AcquiredSlots;
 import io.rejoindb.backup.restore.BackupEpochs;
 import io.rejoindb.backup.restore.BackupSource;
+import io.rejoindb.backup.restore.DamagedArchiveException;
 import io.rejoindb.backup.restore.RestoredStore;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ConfigException;
@@ -26,8 +27,10 @@ import io.rejoindb.transport.Purpose;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -49,12 +52,15 @@ public final class BackupRebuildSource implements RebuildSource, Closeable {
   private volatile @Nullable Supplier<HistoryId> historyId;
 
   private BackupRebuildSource(
-      ClusterConfig config, RestorePoint point, RestoredStore store, AcquiredSlots acquiredSlots)
-      throws IOException {
-    store.checkComplete();
+      ClusterConfig config,
+      RestorePoint point,
+      RestoredStore store,
+      AcquiredSlots acquiredSlots,
+      Set<GroupId> damagedGroups)
+      throws IOException, DamagedArchiveException {
     this.store = store;
     LogIndex archivedIndex = store.getPosition().index();
-    SlotSet addedSlots = acquiredSlots.addSlots(point, store);
+    SlotSet addedSlots = acquiredSlots.addSlots(point, store, damagedGroups);
     position = store.getPosition();
     highestEpoch = Math.max(BackupEpochs.findHighestEpoch(point), store.readVersionEpoch());
     description =
@@ -95,14 +101,39 @@ public final class BackupRebuildSource implements RebuildSource, Closeable {
                     config.getFile(),
                     config.getClusterId()));
       }
-      RestoredStore store = RestoredStore.open(point, group, workDirectory);
-      try {
-        return new BackupRebuildSource(
-            config, point, store, new AcquiredSlots(client, group, rebuiltGroups, workDirectory));
-      } catch (IOException | RuntimeException failure) {
-        try (store) {
-          throw failure;
+      AcquiredSlots acquiredSlots = new AcquiredSlots(client, group, rebuiltGroups, workDirectory);
+      for (Set<GroupId> damagedGroups = new HashSet<>(); ; ) {
+        try {
+          return replayPoint(
+              damagedGroups.contains(group) ? point.selectIntactEnd(group) : point,
+              acquiredSlots,
+              damagedGroups);
+        } catch (DamagedArchiveException damage) {
+          if (backups.getPoints().backupName() == null) {
+            throw new AdminException(
+                "%s; to give up the writes from the damage on, pass --from-backup %s"
+                    .formatted(damage.getMessage(), backupDirectory.resolve(point.backupName())),
+                damage);
+          }
+          if (!damagedGroups.add(damage.getGroup())) {
+            throw new AdminException(String.valueOf(damage.getMessage()), damage);
+          }
         }
+      }
+    }
+  }
+
+  private static BackupRebuildSource replayPoint(
+      RestorePoint point, AcquiredSlots acquiredSlots, Set<GroupId> damagedGroups)
+      throws IOException, DamagedArchiveException {
+    RestoredStore store =
+        RestoredStore.openComplete(point, acquiredSlots.group(), acquiredSlots.workDirectory());
+    try {
+      return new BackupRebuildSource(
+          acquiredSlots.client().getConfig(), point, store, acquiredSlots, damagedGroups);
+    } catch (IOException | DamagedArchiveException | RuntimeException failure) {
+      try (store) {
+        throw failure;
       }
     }
   }

@@ -1,0 +1,13 @@
+# A large sorted set could be neither imported nor restored
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `import` of 500,000 members with random scores into an idle group exited with `NOTAPPLIED overload`, in every run.
+
+**Cause.** `RecordWriter` bounded its calls in flight by their number and bytes, which can be seconds of the leader's work, and took a refusal as fatal.
+
+**Fix.** It also keeps at most 16,384 keys and elements in flight. It repeats a refused call for up to two minutes, and halves its window at each refusal.
+
+**Cost.** None measured.
+
+**Test.** `ImportOrderTest.aLargeSortedSetIsImportedAtTheDefaultRate`.
