@@ -8,6 +8,6 @@
 
 **Fix.** It also keeps at most 16,384 keys and elements in flight. It repeats a refused call for up to two minutes, and halves its window at each refusal.
 
-**Cost.** None measured.
+**Cost.** Large collections have fewer calls in flight; the effect on their speed was not measured.
 
 **Test.** `ImportOrderTest.aLargeSortedSetIsImportedAtTheDefaultRate`.
