@@ -1,5 +1,13 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.model.History;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.MemberAddress;
+import java.util.function.Function;
+import java.util.function.BooleanSupplier;
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
@@ -35,7 +43,10 @@ public final class Gossip implements OutsideWatermarks {
   private final GossipTraffic traffic = new GossipTraffic();
   private final Consumer<Consumer<SlotOwnership>> ownershipReader;
   private final Consumer<GroupId> onUnlistedOwner;
-  private final GossipAgent agent;
+  private final Supplier<@Nullable ReplicaStatus> statusSupplier;
+ private final BooleanSupplier isOpeningVolume;
+ private final Function<GroupId, List<MemberAddress>> peerLister;
+ private final GossipAgent agent;
 
   /**
    * Creates an idle gossip.
@@ -44,15 +55,18 @@ public final class Gossip implements OutsideWatermarks {
    *     member's own volume
    * @param ownershipReader does {@link GossipHost#readOwnership}, but calls back on any thread
    * @param onUnlistedOwner does {@link GossipHost#reportUnlistedOwner}
+   * @param isOpeningVolume whether {@code statusSupplier} will return a status shortly
+   * @param peerLister returns the connected processes of a group, on the core thread
    */
-  public Gossip(
+ public Gossip(
       Topology topology,
       PeerConnector connector,
       EventLoop coreLoop,
       Supplier<@Nullable ReplicaStatus> statusSupplier,
       Consumer<Consumer<SlotOwnership>> ownershipReader,
-      Consumer<GroupId> onUnlistedOwner) {
+      Consumer<GroupId> onUnlistedOwner, BooleanSupplier isOpeningVolume, Function<GroupId, List<MemberAddress>> peerLister) {
     this.onUnlistedOwner = onUnlistedOwner;
+ this.statusSupplier = statusSupplier; this.isOpeningVolume = isOpeningVolume; this.peerLister = peerLister;
     this.ownershipReader = ownershipReader;
     this.topology = topology;
     this.dimensions = topology.getLayout().getDimensions();
@@ -64,6 +78,20 @@ public final class Gossip implements OutsideWatermarks {
             new Host(),
             new SplittableRandom(),
             () -> OwnStatus.convert(statusSupplier.get()));
+  }
+
+  /** Makes a witness, which takes no other part in gossip, tell the addresses of its peers. */
+  public static void servePeerAddresses(PeerConnector connector, Function<GroupId, List<MemberAddress>> peerLister) {
+    GossipTraffic traffic = new GossipTraffic();
+    connector.accept(Purpose.GOSSIP, channel ->
+        new ChannelLink(channel, connector.getChannelProtocol(channel), traffic)
+            .setReceiver((link, message) -> {
+              if (message instanceof SeatRequest(var group)) {
+                link.send(Seats.createWithoutLog(false, peerLister.apply(group)));
+              } else {
+                link.close();
+              }
+            }));
   }
 
   /** Accepts and dials neighbors. Any thread may call it. */
@@ -183,6 +211,20 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   private final class Host implements GossipHost {
+    @Override
+    public Seats describeSeats() {
+      List<MemberAddress> peers = peerLister.apply(topology.getOwnGroup());
+      ReplicaStatus status = statusSupplier.get();
+      MembershipEntry latest = status == null ? null : status.membership();
+      History history = status == null ? null : status.report().history();
+      if (status == null || latest == null || history == null) {
+        return Seats.createWithoutLog(status == null && isOpeningVolume.getAsBoolean(), peers);
+      }
+      List<MemberName> holders = latest.membership().seats().stream().filter(seat -> !seat.isWitness()).map(Seat::name).toList();
+      return new Seats(false, history.epoch(), status.report().lastPosition(), holders, peers);
+    }
+
+
     @Override
     public void readOwnership(Consumer<SlotOwnership> onConfirmed) {
       ownershipReader.accept(

@@ -1,5 +1,7 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotAssignment;
@@ -58,7 +60,8 @@ public final class GossipAgent implements OutsideWatermarks {
   /** What the observers know of this replica's own group. */
   private final WatermarkTable ownWatermarks = new WatermarkTable();
 
-  private final FallbackLinks fallbackLinks;
+  private final ObserverTimeout observerTimeout = new ObserverTimeout();
+ private final FallbackLinks fallbackLinks;
   private final SlotMapConfirmer confirmer;
   private final AddressVerifier addressVerifier;
 
@@ -135,17 +138,21 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched) {
-    new ObserverRound(topology, host, null, ownWatermarks, onFetched).askAll(timeout);
+    createRound(null, onFetched).askAll(timeout);
   }
 
   @Override
   public void fetchFromQuorum(Duration timeout, Consumer<Answers> onFetched) {
-    new ObserverRound(topology, host, null, ownWatermarks, onFetched).askQuorum(timeout);
+    createRound(null, onFetched).askQuorum(timeout);
   }
 
   @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
-    new ObserverRound(topology, host, watermark, ownWatermarks, onSynced).askQuorum(timeout);
+    createRound(watermark, onSynced).askQuorum(timeout);
+  }
+
+  private ObserverRound createRound(@Nullable Watermark syncedWatermark, Consumer<Answers> onFinished) {
+    return new ObserverRound(topology, host, syncedWatermark, ownWatermarks, observerTimeout, onFinished);
   }
 
   @Override
@@ -207,7 +214,8 @@ public final class GossipAgent implements OutsideWatermarks {
     switch (message) {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
-      case Claims _, OwnershipAnswer _ -> {}
+      case Claims _, OwnershipAnswer _, Seats _ -> {}
+ case SeatRequest _ -> link.send(host.describeSeats());
       case OwnershipRequest request -> answerOwnership(request, link::send);
       case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);

@@ -1,5 +1,7 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotEpoch;
@@ -40,6 +42,8 @@ public final class GossipCodec {
   private static final int WATERMARKS_WITH_LINEAGE = 6;
   private static final int OWNERSHIP_REQUEST = 7;
   private static final int OWNERSHIP_ANSWER = 8;
+ private static final int SEAT_REQUEST = 9;
+ private static final int SEATS = 10;
 
   private GossipCodec() {}
 
@@ -133,6 +137,14 @@ public final class GossipCodec {
         out.writeByte(OWNERSHIP_ANSWER);
         writeOwnershipAnswer(out, answer);
       }
+      case SeatRequest(var group) -> {
+        out.writeByte(SEAT_REQUEST);
+        ValueCodec.writeGroupId(out, group);
+      }
+      case Seats seats -> {
+        out.writeByte(SEATS);
+        writeSeats(out, seats);
+      }
       case WatermarkRequest(var group) -> {
         out.writeByte(WATERMARK_REQUEST);
         ValueCodec.writeGroupId(out, group);
@@ -163,10 +175,24 @@ public final class GossipCodec {
       case WATERMARKS_WITH_LINEAGE -> new Watermarks(in.readList(GossipCodec::readWatermark));
       case WATERMARK_SYNC -> new WatermarkSync(readWatermark(in));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
+      case SEAT_REQUEST -> new SeatRequest(ValueCodec.readGroupId(in));
+      case SEATS -> readSeats(in);
       case OWNERSHIP_REQUEST -> new OwnershipRequest(in.readLong());
       case OWNERSHIP_ANSWER -> readOwnershipAnswer(in);
       default -> throw new MalformedDataException("unknown gossip message type " + type);
     };
+  }
+
+  private static void writeSeats(Encoder out, Seats seats) {
+    out.writeBoolean(seats.isPending());
+    out.writeInt(seats.epoch());
+    ValueCodec.writePosition(out, seats.lastPosition());
+    out.writeList(seats.holders(), ValueCodec::writeName);
+    out.writeList(seats.peers(), GossipCodec::writeMember);
+  }
+
+  private static Seats readSeats(Decoder in) {
+    return new Seats(in.readBoolean(), in.readInt(), ValueCodec.readPosition(in), in.readList(ValueCodec::readName), in.readList(GossipCodec::readMember));
   }
 
   private static void writeOwnershipAnswer(Encoder out, OwnershipAnswer answer) {

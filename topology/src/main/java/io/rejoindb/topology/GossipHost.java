@@ -1,5 +1,6 @@
 package io.rejoindb.topology;
 
+import java.util.List;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
@@ -27,4 +28,9 @@ public interface GossipHost {
 
   /** Tells a leader that its ownership seems to be {@link SlotOwnership#isOutdatedByOwner}. */
   default void reportUnlistedOwner(GroupId owner) {}
+
+  /** Returns the answer to a {@link GossipMessage.SeatRequest} for this replica's group. */
+  default GossipMessage.Seats describeSeats() {
+    return GossipMessage.Seats.createWithoutLog(false, List.of());
+  }
 }

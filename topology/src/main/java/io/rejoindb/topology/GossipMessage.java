@@ -1,5 +1,8 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
@@ -35,6 +38,27 @@ public sealed interface GossipMessage {
    * WatermarkRequest}. From peer protocol 4 on.
    */
   record WatermarkSync(GroupWatermark entry) implements GossipMessage {}
+
+  /** Asks a member or a witness of {@code group} for {@link Seats}. From peer protocol 5 on. */
+  record SeatRequest(GroupId group) implements GossipMessage {}
+
+  /**
+   * What one process knows about the members of its group.
+   *
+   * @param isPending whether it is opening its volume, which may hold a log
+   * @param epoch that of the log's history
+   * @param holders the data members in the log's latest membership; empty without a log
+   * @param peers the processes of the group to which it is connected
+   */
+  record Seats(boolean isPending, int epoch, LogPosition lastPosition, List<MemberName> holders, List<MemberAddress> peers) implements GossipMessage {
+    static Seats createWithoutLog(boolean isPending, List<MemberAddress> peers) {
+      return new Seats(isPending, 0, LogPosition.ZERO, List.of(), peers);
+    }
+
+    boolean hasLaterLogThan(Seats other) {
+      return epoch != other.epoch ? epoch > other.epoch : lastPosition.isAfter(other.lastPosition);
+    }
+  }
 
   /** Asks for an {@link OwnershipAnswer}, which only a leader gives. From peer protocol 4 on. */
   record OwnershipRequest(long sequence) implements GossipMessage {}

@@ -1,5 +1,10 @@
 package io.rejoindb.topology;
 
+import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.stream.Stream;
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
@@ -36,11 +41,13 @@ final class ObserverRound {
   private final GroupId group;
   private final Observers observers;
   private final Observers countedObservers;
-  private final Optional<GroupId> unconfiguredObserver;
+  private Optional<GroupId> unconfiguredObserver;
   private final WatermarkTable answers;
   private final List<GossipLink> links = new ArrayList<>();
-  private final Map<MemberName, GroupId> answeredNames = new HashMap<>();
+  private final ObserverTimeout observerTimeout;
+  private final Map<GroupId, AnsweredSeats> answeredSeats = new HashMap<>();
   private final Set<MemberAddress> pendingTargets = new HashSet<>();
+  private final Set<MemberAddress> finishedTargets = new HashSet<>();
   private boolean awaitsAll;
   private boolean isFinished;
 
@@ -54,8 +61,8 @@ final class ObserverRound {
       Topology topology,
       GossipHost host,
       @Nullable Watermark syncedWatermark,
-      WatermarkTable answers,
-      Consumer<Answers> onFinished) {
+      WatermarkTable answers, ObserverTimeout observerTimeout, Consumer<Answers> onFinished) {
+ this.observerTimeout = observerTimeout;
     this.topology = topology;
     this.host = host;
     this.syncedWatermark = syncedWatermark;
@@ -71,33 +78,90 @@ final class ObserverRound {
   void askAll(Duration timeout) {
     awaitsAll = true;
     askQuorum(timeout);
+    host.schedule(timeout, () -> {
+      awaitsAll = false;
+      checkCompletion();
+    });
   }
 
   /**
-   * Runs {@code onFinished} in a later task, once a quorum has answered or after {@code timeout}.
+   * Runs {@code onFinished} in a later task, once a quorum has answered or after {@code timeout},
+   * as the {@link ObserverTimeout} extends it.
    */
   void askQuorum(Duration timeout) {
-    host.schedule(timeout, this::finishRound);
+    host.schedule(observerTimeout.extendTimeout(timeout), this::finishRound);
     askSilentObservers();
     host.schedule(Duration.ZERO, this::checkCompletion);
     host.schedule(RETRY_INTERVAL, this::retryUntilQuorum);
-  }
+ host.schedule(RETRY_INTERVAL, this::askWitnessesForAddresses);
+ }
 
-  private void askSilentObservers() {
-    for (Neighbors.Position seat : observers.listSeats()) {
-      for (MemberAddress target : topology.listSeatCandidates(seat)) {
-        if (!answeredNames.containsKey(target.name()) && pendingTargets.add(target)) {
-          host.connect(
-              target.name(), target.address(), link -> sendRequest(seat.group(), target, link));
+ private void askSilentObservers() {
+    for (GroupId observerGroup : observers.groups()) {
+      for (MemberAddress target : listCandidates(observerGroup)) {
+        if (!getSeats(observerGroup).hasAnswered(target.name()) && pendingTargets.add(target)) {
+          host.connect(target.name(), target.address(), link -> sendRequest(observerGroup, target, link));
         }
       }
     }
+  }
+
+  private List<MemberAddress> listCandidates(GroupId observerGroup) {
+    AnsweredSeats seats = getSeats(observerGroup);
+    return Stream.concat(
+            Stream.concat(streamKnownNames(observerGroup), seats.listHolders().stream())
+                .distinct()
+                .flatMap(this::streamAddresses),
+            seats.listReportedPeers().stream()
+                .filter(peer -> topology.getLayout().parseGroup(peer.name()).equals(Optional.of(observerGroup))))
+        .toList();
+  }
+
+  private Stream<MemberName> streamKnownNames(GroupId observerGroup) {
+    return observers.listSeats().stream()
+        .filter(seat -> seat.group().equals(observerGroup))
+        .flatMap(seat -> topology.listSeatNames(seat).stream());
+  }
+
+  private Stream<MemberAddress> streamAddresses(MemberName name) {
+    return topology.getCandidateAddresses(name).stream().map(address -> new MemberAddress(name, address));
+  }
+
+  private AnsweredSeats getSeats(GroupId observerGroup) {
+    return answeredSeats.computeIfAbsent(observerGroup, _ -> new AnsweredSeats());
   }
 
   private void retryUntilQuorum() {
     if (!isFinished && !hasQuorum()) {
       askSilentObservers();
       host.schedule(RETRY_INTERVAL, this::retryUntilQuorum);
+    }
+  }
+
+  /** A group without a leader publishes no addresses, and its witness may be all that has not moved. */
+  private void askWitnessesForAddresses() {
+    if (isFinished || hasQuorum()) {
+      return;
+    }
+    for (GroupId observerGroup : observers.groups()) {
+      topology.getLayout().getWitnesses(observerGroup).stream()
+          .flatMap(this::streamAddresses)
+          .forEach(witness -> host.connect(witness.name(), witness.address(), link -> requestAddresses(observerGroup, link)));
+    }
+  }
+
+  private void requestAddresses(GroupId observerGroup, @Nullable GossipLink link) {
+    if (link != null && !isFinished && link.getProtocol().isAtLeast(PeerProtocol.V5)) {
+      links.add(link);
+      link.setReceiver((_, message) -> {
+        if (message instanceof Seats seats) {
+          getSeats(observerGroup).recordSeats(seats);
+        }
+        link.close();
+      });
+      link.send(new SeatRequest(observerGroup));
+    } else if (link != null) {
+      link.close();
     }
   }
 
@@ -109,15 +173,10 @@ final class ObserverRound {
     } else {
       links.add(link);
       link.addCloseListener(() -> finishRequest(target));
-      link.setReceiver((_, message) -> {
-        if (message instanceof Watermarks(var watermarks)) {
-          answers.raiseAll(watermarks);
-          if (watermarks.stream().noneMatch(this::competesWithSync)) {
-            answeredNames.put(target.name(), targetGroup);
-          }
-        }
-        link.close();
-      });
+      link.setReceiver(new AnswerReceiver(getSeats(targetGroup), target));
+      if (link.getProtocol().isAtLeast(PeerProtocol.V5)) {
+        link.send(new SeatRequest(targetGroup));
+      }
       if (syncedWatermark == null) {
         link.send(new WatermarkRequest(group));
       } else if (link.getProtocol().isAtLeast(PeerProtocol.V4)) {
@@ -125,6 +184,37 @@ final class ObserverRound {
       } else {
         link.close();
       }
+    }
+  }
+
+  /** Takes the {@link Seats} of one observer, if its protocol has them, and then its watermarks. */
+  private final class AnswerReceiver implements BiConsumer<GossipLink, GossipMessage> {
+    private final AnsweredSeats seats;
+    private final MemberAddress target;
+    private boolean isPending;
+
+    AnswerReceiver(AnsweredSeats seats, MemberAddress target) {
+      this.seats = seats;
+      this.target = target;
+    }
+
+    @Override
+    public void accept(GossipLink link, GossipMessage message) {
+      if (message instanceof Seats reported) {
+        isPending = reported.isPending();
+        seats.recordSeats(reported);
+        return;
+      }
+      if (message instanceof Watermarks(var watermarks)) {
+        answers.raiseAll(watermarks);
+        if (!topology.getCandidateAddresses(target.name()).contains(target.address())) {
+          topology.recordInboundPeer(target);
+        }
+        if (!isPending && watermarks.stream().noneMatch(ObserverRound.this::competesWithSync)) {
+          seats.recordAnswer(target.name());
+        }
+      }
+      link.close();
     }
   }
 
@@ -137,12 +227,14 @@ final class ObserverRound {
 
   private void finishRequest(MemberAddress target) {
     pendingTargets.remove(target);
+ finishedTargets.add(target);
     host.schedule(Duration.ZERO, this::checkCompletion);
   }
 
   private boolean hasQuorum() {
     ToIntFunction<GroupId> countAnswers =
-        observerGroup -> Collections.frequency(answeredNames.values(), observerGroup);
+        observerGroup -> Math.min(getSeats(observerGroup).countAnswers(), observers.groupSize());
+ unconfiguredObserver = unconfiguredObserver.or(topology::findUnconfiguredObserver);
     return unconfiguredObserver.isEmpty()
         && (syncedWatermark == null
             ? countedObservers.isReadQuorum(countAnswers)
@@ -158,6 +250,7 @@ final class ObserverRound {
   private void finishRound() {
     if (!isFinished) {
       isFinished = true;
+ observerTimeout.recordResult(!hasQuorum() && !finishedTargets.containsAll(pendingTargets));
       links.forEach(GossipLink::close);
       onFinished.accept(
           new Answers(
@@ -169,9 +262,12 @@ final class ObserverRound {
     if (unconfiguredObserver.isPresent()) {
       return topology.getLayout().getMembers(unconfiguredObserver.get());
     }
-    return countedObservers.listSeats().stream()
-        .flatMap(seat -> topology.listSeatNames(seat).stream())
-        .filter(name -> !answeredNames.containsKey(name))
+    return countedObservers.groups().stream()
+        .flatMap(observerGroup -> {
+          AnsweredSeats seats = getSeats(observerGroup);
+          return (seats.listHolders().isEmpty() ? streamKnownNames(observerGroup) : seats.listHolders().stream())
+              .filter(name -> !seats.hasAnswered(name));
+        })
         .distinct()
         .sorted()
         .toList();

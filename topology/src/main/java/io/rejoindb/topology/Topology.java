@@ -333,21 +333,19 @@ public final class Topology {
         .map(MemberAddress::address);
   }
 
-  /** Records the advertised address of a replica that has dialed this one. */
+  /** Records the address of a replica that has dialed this one, or has answered at a new one. */
   void recordInboundPeer(MemberAddress peer) {
     inboundAddresses.put(peer.name(), peer.address());
   }
 
   /**
-   * Returns the distinct addresses of {@code name}: the published one, or else the one that it
-   * advertised on an inbound link, and the configured one.
+   * Returns the distinct addresses of {@code name}: the published one, the configured one, and the
+   * one at which it was last seen. A group without a leader publishes no change.
    */
   List<Address> getCandidateAddresses(MemberName name) {
-    Optional<Address> published = findAddress(name);
-    return Stream.of(
-            published,
+    return Stream.of(findAddress(name),
             configuredAddresses.findAddress(name),
-            Optional.ofNullable(published.isEmpty() ? inboundAddresses.get(name) : null))
+            Optional.ofNullable(inboundAddresses.get(name)))
         .flatMap(Optional::stream)
         .distinct()
         .toList();

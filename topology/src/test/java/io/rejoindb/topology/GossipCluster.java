@@ -119,7 +119,7 @@ final class GossipCluster implements AutoCloseable {
       topology =
           new Topology(
               configuredLayout, name, getAddress(name), other -> Optional.of(getAddress(other)));
-      gossip = new Gossip(topology, this, loop, () -> status, _ -> {}, _ -> {});
+      gossip = new Gossip(topology, this, loop, () -> status, _ -> {}, _ -> {}, () -> false, _ -> List.of());
       channels.add(
           new ServerBootstrap()
               .group(loop)

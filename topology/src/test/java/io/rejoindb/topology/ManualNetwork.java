@@ -1,5 +1,6 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotOwnership;
@@ -72,6 +73,11 @@ final class ManualNetwork {
     /** Messages between replicas with different values are dropped. */
     int partitionId;
 
+    Seats seats = Seats.createWithoutLog(false, List.of());
+
+    /** How long a connection to this replica takes to open. */
+    Duration connectDelay = Duration.ZERO;
+
     /** Null unless this replica leads, and a quorum confirms its reads. */
     SlotOwnership ownership;
 
@@ -89,16 +95,19 @@ final class ManualNetwork {
     }
 
     @Override
+    public Seats describeSeats() {
+      return seats;
+    }
+
+    @Override
     public void schedule(Duration delay, Runnable task) {
       scheduleTask(delay, task);
     }
 
     @Override
     public void connect(MemberName name, Address address, Consumer<GossipLink> onFinished) {
-      scheduleTask(
-          Duration.ZERO,
-          () -> {
-            Replica target = replicas.get(new MemberAddress(name, address));
+      Replica known = replicas.get(new MemberAddress(name, address));
+      scheduleTask(known == null ? Duration.ZERO : known.connectDelay, () -> { Replica target = replicas.get(new MemberAddress(name, address));
             if (target == null || target.partitionId != partitionId) {
               onFinished.accept(null);
               return;

@@ -41,7 +41,8 @@ public interface OutsideWatermarks {
   }
 
   /**
-   * Asks the observers for their watermarks. {@code onFetched} runs once, within {@code timeout}.
+   * Asks the observers for their watermarks. {@code onFetched} runs once: within {@code timeout},
+   * or a bounded multiple of it after requests for which the observers were too slow.
    */
   void fetchWatermarks(Duration timeout, Consumer<Answers> onFetched);
 
@@ -52,7 +53,7 @@ public interface OutsideWatermarks {
 
   /**
    * Has the observers sync {@code watermark} to their volumes. One that holds another history of
-   * the same or a higher epoch does not count. {@code onSynced} runs once, within {@code timeout}.
+   * the same or a higher epoch does not count. {@code onSynced} runs as in {@link #fetchWatermarks}.
    */
   void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced);
 

@@ -222,7 +222,7 @@ public final class Coordinator {
           new PrepareRound(
               state, timers, peers, messenger, events, evidence, retries.getRoundTimeout());
       assessor.onPrepareStarted();
-    } else if (round.hasTimedOut()) {
+    } else if (round.hasTimedOut() && !observerReports.isRequestPending()) {
       failRound();
     } else {
       round.sendProbesIfDue();

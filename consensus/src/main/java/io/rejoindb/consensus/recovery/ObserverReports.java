@@ -118,9 +118,13 @@ public final class ObserverReports {
             .formatted(history.id()));
   }
 
+  boolean isRequestPending() {
+    return pendingRequestCount > 0;
+  }
+
   /** Returns whether the last request has ended without a quorum, and its timeout has passed. */
   boolean isRetryDue() {
-    return !awaitedObservers.isEmpty() && pendingRequestCount == 0 && !refetchTimer.isRunning();
+    return !awaitedObservers.isEmpty() && !isRequestPending() && !refetchTimer.isRunning();
   }
 
   /** Returns the wait for the observers if the last request had no quorum, or null. */

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.server.node.NodeState;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -122,7 +123,7 @@ final class DataMember implements Member {
             node.getEventLoop(),
             this::findStatus,
             records.getRequestService()::readOwnership,
-            owner -> requireNonNull(records.findMover()).stopIfOutdated(owner));
+            owner -> requireNonNull(records.findMover()).stopIfOutdated(owner), this::isOpeningVolume, node.getNetwork()::listPeerAddresses);
     node.setTopology(topology);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
@@ -375,6 +376,11 @@ final class DataMember implements Member {
             + log.lastPosition()
             + ", applied index "
             + log.appliedIndex();
+  }
+
+  private boolean isOpeningVolume() {
+    NodeState.Phase phase = node.getState().phase();
+    return phase == NodeState.Phase.STARTING || phase == NodeState.Phase.RUNNING;
   }
 
   private @Nullable ReplicaStatus findStatus() {

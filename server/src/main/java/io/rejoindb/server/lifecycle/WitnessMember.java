@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.topology.Gossip;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
@@ -31,6 +32,7 @@ final class WitnessMember implements Member {
   WitnessMember(Node node) {
     this.node = node;
     this.supersededGroups = new SupersededGroups(node);
+ Gossip.servePeerAddresses(node.getConnector(), node.getNetwork()::listPeerAddresses);
   }
 
   @Override

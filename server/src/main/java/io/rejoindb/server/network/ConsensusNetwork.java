@@ -515,4 +515,13 @@ public final class ConsensusNetwork {
           : PeerTransport.isConnectionRefused(cause);
     }
   }
+
+  /** Returns the addresses of the connected data members of {@code group}. */
+  public List<MemberAddress> listPeerAddresses(GroupId group) {
+    return links.values().stream()
+        .filter(link -> layout.parseGroup(link.getRemote().name()).equals(Optional.of(group)))
+        .flatMap(link -> link.getAddresses().stream().map(address -> new MemberAddress(link.getRemote().name(), address)))
+        .distinct()
+        .toList();
+  }
 }

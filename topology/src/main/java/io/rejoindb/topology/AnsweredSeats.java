@@ -1,0 +1,52 @@
+package io.rejoindb.topology;
+
+import io.rejoindb.topology.GossipMessage.Seats;
+import org.jspecify.annotations.Nullable;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
+import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.Set;
+/**
+ * The members of one observer group that have answered a round. A name that {@code replace-member}
+ * has retired may still answer, so only those in the latest reported membership count. Each
+ * replacement has committed on a majority of the seats, so a majority of an outdated membership
+ * includes a log with a later one.
+ */
+final class AnsweredSeats {
+  private final Set<MemberName> answeredNames = new HashSet<>();
+  private final Set<MemberAddress> reportedPeers = new LinkedHashSet<>();
+  private @Nullable Seats latestSeats;
+
+  void recordSeats(Seats seats) {
+    reportedPeers.addAll(seats.peers());
+    if (!seats.holders().isEmpty() && (latestSeats == null || seats.hasLaterLogThan(latestSeats))) {
+      latestSeats = seats;
+    }
+  }
+
+  void recordAnswer(MemberName name) {
+    answeredNames.add(name);
+  }
+
+  boolean hasAnswered(MemberName name) {
+    return answeredNames.contains(name);
+  }
+
+  /** Without a membership, as from empty volumes and earlier releases, every name counts. */
+  int countAnswers() {
+    return latestSeats == null
+        ? answeredNames.size()
+        : (int) latestSeats.holders().stream().filter(answeredNames::contains).count();
+  }
+
+  /** Returns the holders of the seats, or an empty list if no answer had a membership. */
+  List<MemberName> listHolders() {
+    return latestSeats == null ? List.of() : latestSeats.holders();
+  }
+
+  List<MemberAddress> listReportedPeers() {
+    return List.copyOf(reportedPeers);
+  }
+}
