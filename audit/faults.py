@@ -213,8 +213,9 @@ def restart_without_observers(injector):
 
 def restart_during_recovery(injector):
     """Kills members in a recovery that needs no operator, and in one that needs `declare-lost`."""
-    # A witness vouches for one outdated volume.
-    for rollback_count, declares_loss in [(len(injector.list_witnesses()), False), (2, True)]:
+    # A trusted witness vouches for one outdated volume.
+    vouched_count = len(injector.list_witnesses()) if injector.cluster.trusts_witness else 0
+    for rollback_count, declares_loss in [(vouched_count, False), (2, True)]:
         is_interrupted = any(
             interrupt_recovery(injector, rollback_count, declares_loss)
             for _ in range(MAX_RECOVERY_COUNT)

@@ -114,14 +114,14 @@ final class RecoveryConditions {
   }
 
   /**
-   * Returns the wait for volumes that may be intact but attached nowhere, or null. Each witness
-   * voter raises the quorum by one. So a write that no witness has is on one more data volume than
-   * a majority, and the best log has it even if one holder is unseen and a minority is rolled back.
+   * Returns the wait for volumes that may be intact but attached nowhere, or null. Each trusted
+   * witness stands in for one. It raises the quorum by one, so a write that no witness has is on one
+   * more data volume than a majority.
    */
   private static @Nullable RecoveryObstacle findUnseenVolumeObstacle(Evidence evidence) {
     List<MemberName> unseen = evidence.listMembersWithUnseenVolume();
     int unseenCount = unseen.size() + evidence.listMissingMembers().size();
-    return unseen.isEmpty() || unseenCount <= evidence.countMatchingWitnessVoters()
+    return unseen.isEmpty() || unseenCount <= countTrustedWitnesses(evidence)
         ? null
         : new RecoveryObstacle(
             RecoveryObstacle.Kind.WAITING_FOR_VOLUMES,
@@ -195,9 +195,16 @@ final class RecoveryConditions {
   }
 
   /**
-   * Rule 7: one matching witness voter for each missing member, and a quorum of members heard.
-   * Nothing shows that a witness was not rolled back, so every reporter must be set to trust it.
+   * Returns how many witnesses may stand in for a volume. Nothing shows that a witness was not
+   * rolled back, so every reporter must be set to trust it.
    */
+  private static int countTrustedWitnesses(Evidence evidence) {
+    return evidence.getValid().stream().allMatch(other -> other.report().trustsWitness())
+        ? evidence.countMatchingWitnessVoters()
+        : 0;
+  }
+
+  /** Rule 7: one trusted witness for each missing member, and a quorum of members heard. */
   private static boolean canWitnessesStandIn(Evidence evidence, int missingCount) {
     Membership membership = evidence.getMembership();
     int heardCount =
@@ -207,8 +214,7 @@ final class RecoveryConditions {
         membership.countSeats(seat ->
             seat.isPlaceholder() && !evidence.isHeard(seat) && !evidence.isDeclaredLost(seat))
             > 0;
-    return evidence.getValid().stream().allMatch(other -> other.report().trustsWitness())
-        && evidence.countMatchingWitnessVoters() >= missingCount
+    return countTrustedWitnesses(evidence) >= missingCount
         && heardCount >= Quorum.getSize(membership)
         && !hasUnheardPlaceholder;
   }

@@ -121,7 +121,7 @@ public final class Operator {
 
   /**
    * Returns whether the awaited members are damaged, and with the silent ones outnumber the intact
-   * witness voters.
+   * and trusted witness voters.
    */
   private boolean mustWaitForVolumes(ReplicaStatus status) {
     RecoveryObstacle obstacle = status.obstacle();
@@ -143,16 +143,13 @@ public final class Operator {
             .filter(member -> obstacle.members().contains(member.name()))
             .allMatch(faultBound::isDamaged)
         && obstacle.members().size() + silentCount
-            > members.stream().filter(member -> isMatchingWitnessVoter(member, membership)).count();
+            > members.stream().filter(member -> isTrustedWitnessVoter(member, membership)).count();
   }
 
-  private boolean isMatchingWitnessVoter(Member member, Membership membership) {
+  private boolean isTrustedWitnessVoter(Member member, Membership membership) {
     Seat seat = membership.findSeat(member.name());
     CoreHost core = scheduler.findResponsiveCore(member);
-    return member.isWitness()
-        && seat != null
-        && seat.isVoter()
-        && core != null
+    return member.isWitness() && seat != null && seat.isVoter() && core != null && core.getStatus().report().trustsWitness()
         && core.getStatus().report().history() != null
         && seat.isMatchedBy(core.getStatus().report().generations());
   }

@@ -161,7 +161,7 @@ public final class SeededRun {
 
   /**
    * The operator acts only beyond the fault bound, on what a forced recovery left behind, or on a
-   * volume that no witness can vouch for.
+   * volume that no trusted witness can vouch for.
    */
   static Verdict waitForConvergence(Group group) {
     Environment environment = group.environment();

@@ -41,7 +41,18 @@ final class EmptyVolumeScenarios {
     requireWaitUntilAttached(script, "AB", intactVolumes);
   }
 
-  /** The witness shows that no write is missing, so one empty volume needs no operator. */
+  /** A write is on A, B, C and the witness. A starts empty, and the others come back rolled back. */
+  static void startEmptyBesideRolledBackWitness(Script script) {
+    var backups = script.copyVolumes("BCW");
+    var intactVolume = script.getVolumes("A");
+    WitnessScenarios.cutPowerAfterWriteWithoutDAndE(script);
+    script.startOn(backups);
+    script.startEmpty("A");
+    script.restart("DE");
+    requireWaitUntilAttached(script, "A", intactVolume);
+  }
+
+  /** A trusted witness shows that no write is missing, so one empty volume needs no operator. */
   static void startEmptyBesideWitnessVoter(Script script) {
     script.cutPower("ABCDEW");
     script.startEmpty("A");
@@ -50,16 +61,15 @@ final class EmptyVolumeScenarios {
     script.requireWrite();
   }
 
-  /**
-   * Two volumes are destroyed in a power cut. The witness vouches for one, the operator for the
-   * other.
-   */
+  /** Two volumes are destroyed in a power cut, and each needs a declaration. */
   static void declareEmptyMemberLost(Script script) {
     script.cutPower("ABCDEW");
     script.startEmpty("AB");
     script.restart("CDEW");
     script.requireRefusal();
     script.declareLost("A");
+    script.requireRefusal();
+    script.declareLost("B");
     script.requireWrite();
   }
 

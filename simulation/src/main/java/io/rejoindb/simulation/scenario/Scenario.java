@@ -68,9 +68,10 @@ public enum Scenario {
   START_EMPTY_BESIDE_ABSENT_WITNESS(
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideAbsentWitness),
   START_TWO_EMPTY_BESIDE_ONE_WITNESS(
-      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
+      5, 1, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
+START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideRolledBackWitness),
   START_EMPTY_BESIDE_WITNESS_VOTER(
-      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
+      5, 1, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
   ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES(
       5, 2, Witness.UNTRUSTED, ObserverScenarios::rollBackThreeHoldersBeforeTwoWitnesses),
   DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),

@@ -234,7 +234,11 @@ enum Mutation {
   EMPTY_VOLUME_PROVES_LOSS(Scenario.START_EMPTY_BESIDE_ABSENT_WITNESS, countOtherVolumesAsHeard()),
   WITNESS_VOUCHES_FOR_EVERY_VOLUME(
       Scenario.START_TWO_EMPTY_BESIDE_ONE_WITNESS,
-      new Patch("RecoveryConditions", "unseenCount <= evidence", "1 <= evidence")),
+      new Patch("RecoveryConditions", "unseenCount <= count", "1 <= count")),
+  /** Rule 4 of release 0.3.0. */
+  UNTRUSTED_WITNESS_VOUCHES_FOR_VOLUME(
+      Scenario.START_EMPTY_BESIDE_ROLLED_BACK_WITNESS,
+      new Patch("RecoveryConditions", "unseenCount <= countTrustedWitnesses(evidence)", "unseenCount <= evidence.countMatchingWitnessVoters()")),
   TIMEOUT_REPLACES_BOTH_WITNESSES(
       Scenario.ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES,
       new Patch("WitnessWait", "missing.size() > 1", "false")),

@@ -4,10 +4,8 @@ import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
-import io.rejoindb.simulation.kernel.Violation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last copy of a write is on an intact volume that is attached to no process. */
 class DetachedVolumeTest {
@@ -32,9 +30,6 @@ class DetachedVolumeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The reports equal those of a group that lost only A's volume and has every write",
-      withExceptions = Violation.class)
   void groupWaitsForTheIntactVolume() {
     script.requireRefusal();
   }
