@@ -136,7 +136,7 @@ public final class FakeProcess {
         null,
         null,
         LogPosition.ZERO,
-        GroupFormat.LATEST);
+        GroupFormat.LATEST, false);
   }
 
   private static GenerationId createGenerationId() {

@@ -1,5 +1,6 @@
 package io.rejoindb.cli;
 
+import io.rejoindb.cli.operations.RestoreSetAsideCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
@@ -120,7 +121,7 @@ public final class RootCommand {
           RestoreRecordsCommand.class,
           ExportCommand.class,
           ImportCommand.class,
-          InspectCommand.class,
+          InspectCommand.class, RestoreSetAsideCommand.class,
           SchedulerCommand.class,
           BenchCommand.class,
           CheckCommand.class,

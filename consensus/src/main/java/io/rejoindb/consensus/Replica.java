@@ -1,5 +1,6 @@
 package io.rejoindb.consensus;
 
+import io.rejoindb.consensus.model.History;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.member.DataMember;
@@ -142,6 +143,14 @@ public final class Replica {
    */
   public void syncCommitPosition(ServingSession session, ReadCallback callback) {
     getDataMember().observerSync.addRequest(session, callback);
+  }
+
+  /**
+   * Records that {@code history} may serve clients. Until then, the members that a forced recovery
+   * went without keep their logs of the replaced history.
+   */
+  public void confirmHistory(History history) {
+    state.setConfirmedHistory(history);
   }
 
   /** Reads committed entries. The callback runs once, also if {@code session} has ended. */

@@ -96,7 +96,7 @@ public final class Fixtures {
         null,
         null,
         LogPosition.ZERO,
-        GroupFormat.LATEST);
+        GroupFormat.LATEST, false);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

@@ -45,6 +45,12 @@ public final class DataRepair {
     root.setDataAside();
   }
 
+  /** Does what {@link #setDataAside} does, so that {@link ReplacedData} can undo it. */
+  public void setReplacedDataAside() throws IOException {
+    ReplacedData.saveState(disk, root.getIdentity());
+    setDataAside();
+  }
+
   /**
    * Does what {@link #setDataAside} does, and records the log's end. Without a leader the log may
    * be the last copy: if it is intact from index 1, only the store is set aside, and the volume

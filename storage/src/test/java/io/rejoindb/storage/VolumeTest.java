@@ -1,5 +1,6 @@
 package io.rejoindb.storage;
 
+import java.util.Random;
 import static io.rejoindb.storage.Fixtures.BLOCK;
 import static io.rejoindb.storage.Fixtures.createEntries;
 import static io.rejoindb.storage.Fixtures.createOwner;
@@ -203,7 +204,28 @@ class VolumeTest {
   }
 
   @Test
-  void compactionBoundsTheLogAndNeverPassesTheFlushedIndex() throws IOException {
+  void replacedDataCanBeRestoredAndSetAsideAgain() throws IOException {
+    List<LogEntry> entries = createEntries(1, 1, 3, 100);
+    subject.commitEach(entries);
+    DurableState before = subject.volume.getState();
+    subject.volume.getRepair().setReplacedDataAside();
+    subject.reopen();
+    assertEmptyWithTerm();
+    subject.volume.saveState(subject.volume.getState().withHistory(before.history().advanceToEpoch(1, new Random(1))));
+    subject.close();
+
+    try (LocalDisk disk = LocalDisk.lock(directory)) {
+      ReplacedData.restoreDirectory(disk, "set-aside-1", StorageOptions.DEFAULT);
+      assertThat(ReplacedData.listDirectories(disk)).containsOnlyKeys("set-aside-2");
+    }
+
+    subject.reopen();
+    assertThat(subject.readFrom(1)).isEqualTo(entries);
+    assertThat(subject.volume.getState().history()).isEqualTo(before.history());
+    assertThat(subject.volume.getState().generations()).containsAll(before.generations());
+  }
+
+  @Test void compactionBoundsTheLogAndNeverPassesTheFlushedIndex() throws IOException {
     List<LogEntry> entries = createEntries(1, 1, 200, 100);
     subject.commitEach(entries);
     long base = subject.volume.runMaintenance().index().value();

@@ -235,7 +235,7 @@ final class GossipCluster implements AutoCloseable {
               null,
               null,
               LogPosition.ZERO,
-              GroupFormat.LATEST);
+              GroupFormat.LATEST, false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

@@ -1,5 +1,7 @@
 package io.rejoindb.admin.operation;
 
+import io.rejoindb.consensus.model.GenerationId;
+import java.util.HashSet;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
@@ -42,6 +44,9 @@ public final class ForcedRecovery {
 
   private final AdminClient client;
   private final Set<MemberName> lostMembers;
+
+  /** Those of the volumes that were in use when a replica accepted the forced recovery. */
+  private final Set<GenerationId> comparedGenerations = new HashSet<>();
 
   /**
    * Creates the operation.
@@ -117,7 +122,10 @@ public final class ForcedRecovery {
     GroupUpdater.raiseRecoveredGroups(
         client, outcomes.stream().map(Outcome::group).toList(), poller);
     return SlotAssigner.confirmRecoveredGroups(
-        client, outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")), poller);
+        client, outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")), this::isGivenUp, poller); }
+
+  private boolean isGivenUp(GroupView.Responder holder) {
+    return lostMembers.contains(holder.name()) || holder.report().generations().stream().anyMatch(comparedGenerations::contains);
   }
 
   /**
@@ -203,7 +211,8 @@ public final class ForcedRecovery {
               group,
               new AdminAction.ForceRecover(/* acceptDataLoss= */ true, requiredLogs));
       if (result.accepted()) {
-        accepted =
+ view.getResponders().forEach(responder -> comparedGenerations.add(responder.report().generation()));
+ accepted =
             new AcceptedRequest(
                 recipient.getEpoch() + (recipient.report().forcing() ? 0 : 1),
                 "Group %s serves a new history, %s."

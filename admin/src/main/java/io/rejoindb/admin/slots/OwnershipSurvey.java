@@ -1,5 +1,8 @@
 package io.rejoindb.admin.slots;
 
+import io.rejoindb.admin.status.ReplacedLogs;
+import io.rejoindb.admin.AdminException;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -202,5 +205,19 @@ public final class OwnershipSurvey {
         .flatMap(report -> report.progress().stream())
         .mapToLong(SlotsReport.Progress::copiedBytes)
         .sum();
+  }
+
+  /**
+   * Throws if a ballot would make a member set aside a log that may be later than a forced history.
+   *
+   * @param isGivenUp whether the operator has accepted the loss of that member's log
+   */
+  void refuseReplacedLogs(Predicate<GroupView.Responder> isGivenUp) {
+    for (GroupView view : views.values()) {
+      List<GroupView.Responder> holders = ReplacedLogs.listHolders(view);
+      if (!holders.stream().allMatch(isGivenUp)) {
+        throw new AdminException("group %s was not confirmed. %s %s".formatted(view.group(), ReplacedLogs.describeHolders(holders), ReplacedLogs.createAdvice(view, holders)));
+      }
+    }
   }
 }

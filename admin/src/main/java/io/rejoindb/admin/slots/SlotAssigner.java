@@ -1,5 +1,6 @@
 package io.rejoindb.admin.slots;
 
+import java.util.function.Predicate;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
@@ -39,13 +40,15 @@ import org.jspecify.annotations.Nullable;
 public final class SlotAssigner {
   private final AdminClient client;
   private final Poller poller;
+ private final Predicate<GroupView.Responder> isGivenUp;
   private final Map<GroupId, Observation> leaders = new ConcurrentHashMap<>();
 
   /** A group's report, or else why there is none. */
   private record Answer(
       GroupId group, BallotRequest request, @Nullable GroupReport report, String failure) {}
 
-  private SlotAssigner(AdminClient client, Poller poller) {
+  private SlotAssigner(AdminClient client, Poller poller, Predicate<GroupView.Responder> isGivenUp) {
+ this.isGivenUp = isGivenUp;
     this.client = client;
     this.poller = poller;
   }
@@ -65,9 +68,11 @@ public final class SlotAssigner {
       List<GroupId> groupsToRemove,
       Set<GroupId> discardingGroups,
       Poller poller) {
-    SlotAssigner assigner = new SlotAssigner(client, poller);
-    while (true) {
-      switch (assigner.runBallot(assigner.createGoal(groupsToRemove, discardingGroups))) {
+    return new SlotAssigner(client, poller, _ -> false).repeatBallot(groupsToRemove, discardingGroups);
+  }
+
+  private AssignmentReport repeatBallot(List<GroupId> groupsToRemove, Set<GroupId> discardingGroups) {
+ while (true) { switch (runBallot(createGoal(groupsToRemove, discardingGroups))) {
         case BallotCoordinator.Outcome.Assigned assigned -> {
           return AssignmentReport.create(assigned);
         }
@@ -83,9 +88,10 @@ public final class SlotAssigner {
   /**
    * Ends a forced recovery, which a failure's message describes with {@code recoveryText}. It
    * starts no ballot, and so aborts no move, if every group is confirmed.
+   *
+   * @param isGivenUp whether the operator has accepted the loss of a member's replaced log
    */
-  public static AssignmentReport confirmRecoveredGroups(
-      AdminClient client, String recoveryText, Poller poller) {
+  public static AssignmentReport confirmRecoveredGroups(AdminClient client, String recoveryText, Predicate<GroupView.Responder> isGivenUp, Poller poller) {
     try {
       ClusterLayout layout = client.getConfig().getLayout();
       OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, layout.getGroups());
@@ -95,7 +101,7 @@ public final class SlotAssigner {
               .allMatch(SlotOwnership::canMoveSlots)) {
         return new AssignmentReport(GroupList.ofLayout(layout), List.of(), SlotSet.EMPTY);
       }
-      return assignSlots(client, poller);
+      return new SlotAssigner(client, poller, isGivenUp).repeatBallot(List.of(), Set.of());
     } catch (AdminException | ConfigException failure) {
       throw new AdminException(
           "%s%nA recovered group holds all requests until assign-slots has succeeded: %s"
@@ -159,8 +165,9 @@ public final class SlotAssigner {
       if (coordinator.getPhase() == BallotCoordinator.Phase.LOCK) {
         // Before the first ballot only gossip names a group that the files lack. Each group now has
         // a leader to ask.
-        OwnershipSurvey.surveyGroups(client, coordinator.getRequests().keySet())
-            .checkLayoutIsCurrent(client);
+        OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, coordinator.getRequests().keySet());
+        survey.checkLayoutIsCurrent(client);
+        survey.refuseReplacedLogs(isGivenUp);
       }
       SortedMap<GroupId, BallotRequest> requests = coordinator.getRequests();
       // The groups that are locked now confirm their histories before any of them starts to serve.

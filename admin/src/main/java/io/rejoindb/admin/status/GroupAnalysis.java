@@ -206,10 +206,14 @@ public final class GroupAnalysis {
   }
 
   private Explanation explainUnconfirmedSlots() {
+    List<GroupView.Responder> holders = ReplacedLogs.listHolders(view);
+    if (!holders.isEmpty()) {
+      return new Explanation(ReplacedLogs.describeHolders(holders), ReplacedLogs.createAdvice(view, holders));
+    }
     GroupFormat format = findFormat();
     return new Explanation(
         "It was recovered, or another group may own its slots too, and holds all requests until a ballot has assigned its slots.",
-        "Every group needs a leader; rebuild one that is gone for good with force-recover. Then run%s: rejoindb assign-slots --config CONFIG"
+        ReplacedLogs.RESTORE_ADVICE + ". Otherwise, every group needs a leader; rebuild one that is gone for good with force-recover. Then run%s: rejoindb assign-slots --config CONFIG"
             .formatted(
                 format != null && format.isAtLeast(GroupFormat.V6)
                     ? ""
@@ -345,7 +349,7 @@ public final class GroupAnalysis {
                   + HistoryText.describeHistories(responders)
                   + ".",
               "Keep the history that served last. An interrupted force-recover leaves one of a higher epoch that never served."
-                  + " Restart the holders of the others on empty volumes, and keep their present ones.");
+                  + " Restart the holders of the others on empty volumes, and keep their present ones. " + ReplacedLogs.RESTORE_ADVICE);
       case YIELDING, IN_PROGRESS ->
           new Explanation(
               "It is electing a leader or recovering: " + obstacle.detail() + ".",

@@ -1,5 +1,6 @@
 package io.rejoindb.admin.slots;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -418,7 +419,20 @@ class SlotOperationsTest {
   }
 
   @Test
-  void locksNoGroupWhileOneHasNoLeader() {
+  void confirmsNoHistoryBesideALogThatItWouldReplace() {
+    target.history = target.history.advanceToEpoch(1, new Random(1));
+    target.slots = new SlotsReport(TARGET, true, target.slots.ownership().withNeedsConfirmation(true), List.of());
+
+    assertThat(cluster.client.getStatus().groups().get(1).advice()).contains("--lost-member orders-1-");
+    assertThatThrownBy(() -> SlotAssigner.assignSlots(cluster.client, createPoller()))
+        .hasMessageContaining("group 1 was not confirmed");
+    assertThat(source.slots.ownership().canMoveSlots()).isTrue();
+
+    var _ = SlotAssigner.confirmRecoveredGroups(cluster.client, "", _ -> true, createPoller());
+    assertThat(target.slots.ownership().needsConfirmation()).isFalse();
+  }
+
+  @Test void locksNoGroupWhileOneHasNoLeader() {
     cluster.setLeader(TARGET, null);
 
     assertThatThrownBy(

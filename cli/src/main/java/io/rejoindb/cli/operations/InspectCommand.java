@@ -88,7 +88,7 @@ public final class InspectCommand implements Callable<Integer> {
     return text.toString();
   }
 
-  private static String formatState(DurableState state) {
+  static String formatState(DurableState state) {
     History history = state.history();
     return "%s, term %s, generations %s"
         .formatted(

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param joinPosition the volume's {@link DurableState#joinPosition}
  * @param format the highest format in its log; the initial one for a witness, and before peer
  *     protocol 4
+ * @param unconfirmed whether it leads a forced history that no ballot has confirmed; never before
+ *     peer protocol 5
  */
 public record Report(
     MemberKind kind,
@@ -56,7 +58,7 @@ public record Report(
     @Nullable LogPrefix committedPrefix,
     @Nullable Divergence divergence,
     LogPosition joinPosition,
-    GroupFormat format) {
+    GroupFormat format, boolean unconfirmed) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

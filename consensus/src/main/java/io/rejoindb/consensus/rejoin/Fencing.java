@@ -92,15 +92,13 @@ public final class Fencing {
 
   /**
    * Returns whether this process gives up its data for {@code successor}, which {@code report}
-   * names. A volume alone proves nothing: its forced recovery may have been abandoned. A witness
-   * keeps no copy and a forced recovery does not need it, so it waits for the result. So does a log
-   * of an earlier ancestor, whose position cannot be compared.
+   * names. Until a ballot has confirmed it, the operator may abandon that history for this log, even
+   * if it has a leader and a majority. Only the forcing process's log can be compared, and only with
+   * one of its direct ancestor. A witness keeps no copy, so it waits for the result.
    */
   private boolean isInEffect(History successor, History own, Report report) {
-    if (isProvenLeader(report)) {
-      return true;
-    }
-    if (!leaderContact.hasLeader() && isAwaitedWitness(report)) {
+    boolean isLogEmpty = log.getLastPosition().equals(LogPosition.ZERO);
+    if (isProvenLeader(report)) { return isLogEmpty || !report.unconfirmed(); } if (!leaderContact.hasLeader() && isAwaitedWitness(report)) {
       return true;
     }
     if (leaderContact.hasLeader() || state.getIdentity().kind() == MemberKind.WITNESS) {
@@ -109,7 +107,7 @@ public final class Fencing {
     return report.forcing()
         ? successor.epoch() == own.epoch() + 1
             && !log.getLastPosition().isAfter(report.lastPosition())
-        : isHeldByMajority(successor);
+        : isLogEmpty && isHeldByMajority(successor);
   }
 
   /**

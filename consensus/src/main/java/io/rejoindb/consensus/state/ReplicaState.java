@@ -48,7 +48,8 @@ public final class ReplicaState {
   private DurableState current;
   private DurableState durable;
   private @Nullable History forcedHistory;
-  private TermRole role = TermRole.FOLLOWER;
+  private @Nullable History confirmedHistory;
+ private TermRole role = TermRole.FOLLOWER;
   private boolean leaving;
   private boolean storageStalled;
   private boolean witnessWaitExpired;
@@ -137,6 +138,17 @@ public final class ReplicaState {
   public void setForcedHistory(@Nullable History history) {
     forcedHistory = history;
     timers.requestTick();
+  }
+
+  public void setConfirmedHistory(History history) {
+    confirmedHistory = history;
+    timers.requestTick();
+  }
+
+  /** Returns whether this process leads a forced history that is not known to be confirmed. */
+  public boolean leadsUnconfirmedHistory() {
+    History history = getHistory();
+    return isLeader() && history != null && history.epoch() > 0 && !history.equals(confirmedHistory);
   }
 
   public GenerationId getGeneration() {

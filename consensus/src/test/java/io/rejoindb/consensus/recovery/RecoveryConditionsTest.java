@@ -223,7 +223,7 @@ class RecoveryConditionsTest {
             null,
             null,
             LogPosition.ZERO,
-            GroupFormat.LATEST));
+            GroupFormat.LATEST, false));
   }
 
   private static String abbreviateSeat(Seat seat) {

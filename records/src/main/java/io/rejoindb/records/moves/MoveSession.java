@@ -231,6 +231,9 @@ final class MoveSession {
 
   private void updateDrivers() {
     SlotOwnership ownership = context.getCommittedOwnership();
+    if (!ownership.needsConfirmation()) {
+      context.writer.confirmHistory();
+    }
 
     Map<UUID, Exporter> endedExporters = new TreeMap<>(exporters);
     Map<UUID, Importer> endedImporters = new TreeMap<>(importers);

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.server.node.NodeState;
 import static java.util.Objects.requireNonNull;
 
@@ -459,7 +460,11 @@ final class DataMember implements Member {
     }
 
     @Override
-    public @Nullable String findSpaceShortage() {
+    public void confirmHistory(History history) {
+      requireNonNull(core).submitEvent(replica -> replica.confirmHistory(history));
+    }
+
+    @Override public @Nullable String findSpaceShortage() {
       return spaceGuard.findShortage();
     }
 

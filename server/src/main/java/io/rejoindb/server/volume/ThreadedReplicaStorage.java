@@ -269,13 +269,13 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   /**
    * Stops, durably gives up the volume's data and closes it; see {@link
-   * io.rejoindb.storage.DataRepair#setDataAside}. It blocks, so it is not called on the core's
+   * io.rejoindb.storage.DataRepair#setReplacedDataAside}. It blocks, so it is not called on the core's
    * thread.
    */
   public void setDataAsideAndClose() throws IOException {
     stopThreads();
     try (volume) {
-      volume.getRepair().setDataAside();
+      volume.getRepair().setReplacedDataAside();
     }
   }
 

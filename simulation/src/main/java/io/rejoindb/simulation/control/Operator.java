@@ -217,11 +217,10 @@ public final class Operator {
     if (history == null || history.isUnrelatedTo(best)) {
       return history != null;
     }
-    // Members must leave an ancestor by themselves if a majority holds its successor.
     History successor = history.isSuccessorOf(best) ? history : best;
-    if (!isAdvisedToChooseHistory() || isHeldByMajority(successor)) {
-      return false;
-    }
+    if (!isAdvisedToChooseHistory()) { return false; }
+    // Without a leader, no member knows whether a ballot has confirmed the successor.
+    if (isHeldByMajority(successor)) { return !history.equals(successor); }
     return committedLog.hasServed(successor.id())
         ? (faultBound.isExceeded() || lacksMajority(successor)) && !history.equals(best)
         : history.equals(successor) && hasAncestorLog(successor);

@@ -40,6 +40,7 @@ public final class Cluster {
   private int processCount;
   private int volumeCount;
   private long requestCount;
+  private boolean skipsBallots = true;
 
   public Cluster(Environment environment, HostSettings settings) {
     this.environment = environment;
@@ -222,5 +223,14 @@ public final class Cluster {
       }
     }
     return null;
+  }
+
+  /** Sets whether a leader's history counts as confirmed at once, for runs without ballots. */
+  public void setSkipsBallots(boolean isSkipping) {
+    skipsBallots = isSkipping;
+  }
+
+  boolean skipsBallots() {
+    return skipsBallots;
   }
 }

@@ -329,6 +329,9 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   public void onServingStarted(ServingSession newSession) {
     session = newSession;
     proposedFormat = GroupFormat.INITIAL;
+    if (cluster.skipsBallots() && newSession.history().epoch() > 0) {
+      deliver(core -> core.confirmHistory(newSession.history()));
+    }
     recordDecision(() -> "serves in term " + newSession.term());
     cluster.notifyObservers(observer -> observer.onServingStarted(this, newSession));
   }

@@ -1,5 +1,7 @@
 package io.rejoindb.simulation.scenario;
 
+import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -217,8 +219,26 @@ final class ForcedRecoveryScenarios {
   }
 
   /**
-   * C is rolled back to the replaced history in a power cut, and sets that data aside by itself.
+   * A forced history gets a leader, but no ballot. The members return to their intact volumes one
+   * at a time.
    */
+  static void returnIntactVolumesBeforeBallot(Script script) {
+    script.getGroup().cluster().setSkipsBallots(false);
+    var intactVolumes = startOnWrongVolumes(script, script.copyVolumes("A"));
+    script.getGroup().operator().forceRecover();
+    script.requireEvent(ReplicaEvent.Kind.PROVEN);
+    script.settle();
+    for (String name : List.of("E", "D", "C", "B", "A")) {
+      script.cutPower(name);
+      Member member = script.listProcesses(name).getFirst().getMember();
+      script.startOn(Map.of(member, requireNonNull(intactVolumes.get(member))));
+      script.getGroup().environment().loop().runFor(2 * SECOND);
+    }
+    checkNoDataIsSetAside(script);
+    script.requireWrite();
+  }
+
+  /** C is rolled back to the replaced history in a power cut, and keeps that log until declared. */
   static void rollBackToReplacedHistory(Script script) {
     var backup = script.copyVolumes("C");
     script.cutPower("ABC");
@@ -227,7 +247,9 @@ final class ForcedRecoveryScenarios {
     script.cutPower("ABC");
     script.restart("AB");
     script.startOn(backup);
-    script.declareAwaitedVolumesLost();
+    script.requireObstacle("AB", RecoveryObstacle.Kind.OTHER_HISTORY);
+    checkNoDataIsSetAside(script);
+    script.declareLost("C");
     script.requireWrite();
   }
 

@@ -98,7 +98,8 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonUncommittedHistory),
   RETURN_INTACT_VOLUMES_DURING_FORCED_RECOVERY(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesDuringForcedRecovery),
-  FORCE_ABANDONED_HISTORY_AGAIN(
+  RETURN_INTACT_VOLUMES_BEFORE_BALLOT(5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesBeforeBallot),
+ FORCE_ABANDONED_HISTORY_AGAIN(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::forceAbandonedHistoryAgain),
   ROLL_BACK_TO_REPLACED_HISTORY(3, 0, ForcedRecoveryScenarios::rollBackToReplacedHistory),
   ROLL_BACK_WITNESS_TO_REPLACED_HISTORY(

@@ -44,6 +44,7 @@ public final class ServingHosts implements Observer {
       ServingSettings settings,
       Listener listener) {
     this.cluster = cluster;
+    cluster.setSkipsBallots(false);
     this.settings = settings;
     this.listener = listener;
     this.group = group;

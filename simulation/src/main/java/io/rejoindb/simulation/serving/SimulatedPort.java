@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.serving;
 
+import io.rejoindb.consensus.model.History;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -153,7 +154,12 @@ final class SimulatedPort implements ServingPort, AgreedClock {
   }
 
   @Override
-  public void queryEntries(
+  public void confirmHistory(History history) {
+    CoreHost current = requireNonNull(core);
+    coreLoop.execute(() -> current.deliver(replica -> replica.confirmHistory(history)));
+  }
+
+  @Override public void queryEntries(
       ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
     PendingQuery pending = new PendingQuery(requireNonNull(core), callback);
     coreLoop.execute(() -> {

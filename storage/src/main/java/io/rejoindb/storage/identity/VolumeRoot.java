@@ -185,6 +185,15 @@ public final class VolumeRoot {
     }
   }
 
+  /** Sets the data aside, and then makes the directory {@code name} the data, with {@code state}. */
+  public void restoreSetAsideData(String name, DurableState state) throws IOException {
+    setDataAside();
+    renameDataDirectories();
+    disk.rename(name, identity.getDataDirectory());
+    disk.syncDirectory(Disk.ROOT);
+    save(new Identity(identity.owner(), identity.dataNumber(), true, state));
+  }
+
   /** Returns the name that the data directory {@code dataNumber} got when it was last set aside. */
   public static String findSetAsideDirectory(Disk disk, long dataNumber) throws IOException {
     String baseName = SET_ASIDE_PREFIX + dataNumber;

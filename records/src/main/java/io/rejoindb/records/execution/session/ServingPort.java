@@ -1,5 +1,6 @@
 package io.rejoindb.records.execution.session;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -16,6 +17,9 @@ public interface ServingPort extends ExecutionListener {
 
   /** Calls {@code Replica.confirmRead}. */
   void confirmRead(ServingSession session, ReadCallback callback);
+
+  /** Calls {@code Replica.confirmHistory}. */
+  default void confirmHistory(History history) {}
 
   /** Calls {@code Replica.syncCommitPosition}. The default is for a host without other groups. */
   default void syncCommitPosition(ServingSession session, ReadCallback callback) {

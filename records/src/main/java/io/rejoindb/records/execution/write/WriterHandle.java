@@ -212,4 +212,9 @@ public final class WriterHandle {
       context.failureHandler().accept(failure);
     }
   }
+
+  /** Tells the core that the session's history needs no ballot, or has had one. */
+  public void confirmHistory() {
+    context.port().confirmHistory(context.session().history());
+  }
 }
