@@ -212,12 +212,11 @@ class VolumeTest {
     subject.reopen();
     assertEmptyWithTerm();
     subject.volume.saveState(subject.volume.getState().withHistory(before.history().advanceToEpoch(1, new Random(1))));
-    subject.close();
+    subject.volume.close();
 
-    try (LocalDisk disk = LocalDisk.lock(directory)) {
-      ReplacedData.restoreDirectory(disk, "set-aside-1", StorageOptions.DEFAULT);
-      assertThat(ReplacedData.listDirectories(disk)).containsOnlyKeys("set-aside-2");
-    }
+    ReplacedData.restoreDirectory(subject.disk, "set-aside-1", StorageOptions.DEFAULT);
+
+    assertThat(ReplacedData.listDirectories(subject.disk)).containsOnlyKeys("set-aside-2");
 
     subject.reopen();
     assertThat(subject.readFrom(1)).isEqualTo(entries);

@@ -232,12 +232,13 @@ public final class GroupAnalysis {
         "Restart none of its voters until another member has rejoined.");
   }
 
-  private static Explanation addWrongClocks(Explanation explanation, List<String> wrongClocks) {
+  private Explanation addWrongClocks(Explanation explanation, List<String> wrongClocks) {
     return wrongClocks.isEmpty()
         ? explanation
         : new Explanation(
             explanation.reason() + " " + String.join(" ", wrongClocks),
-            (explanation.advice() + " Synchronize the machines' clocks. No restart is needed.")
+            (explanation.advice() + " Synchronize the machines' clocks. No restart is needed."
+   + (wrongClocks.size() > view.layout().groupSize() / 2 ? " A majority has stepped, so requests that depend on the time are refused. If the new time is right, they resume after ten times the step, or once all the group's replicas have been stopped together and started again." : ""))
                 .strip());
   }
 

@@ -420,7 +420,8 @@ class SlotOperationsTest {
 
   @Test
   void confirmsNoHistoryBesideALogThatItWouldReplace() {
-    target.history = target.history.advanceToEpoch(1, new Random(1));
+    FakeProcess target = cluster.getProcess("orders-1-0");
+ target.history = target.history.advanceToEpoch(1, new Random(1));
     target.slots = new SlotsReport(TARGET, true, target.slots.ownership().withNeedsConfirmation(true), List.of());
 
     assertThat(cluster.client.getStatus().groups().get(1).advice()).contains("--lost-member orders-1-");

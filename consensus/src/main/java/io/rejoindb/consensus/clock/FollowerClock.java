@@ -8,9 +8,11 @@ public final class FollowerClock {
   private @Nullable OffsetRange offsets;
   private long latestProbeMicros;
   private @Nullable Long skewMicros;
+ private @Nullable Long steadyOffsetMicros;
+ private Message.ClockSample latestSample = Message.ClockSample.NONE;
 
   public Message.ClockProbe createProbe(LocalClock clock) {
-    return new Message.ClockProbe(clock.getUptimeMicros(), skewMicros);
+    return new Message.ClockProbe(clock.getUptimeMicros(), skewMicros, steadyOffsetMicros);
   }
 
   /** Takes the sample of a response, and returns whether that changed the measurement. */
@@ -28,6 +30,7 @@ public final class FollowerClock {
     OffsetRange previous = offsets;
     offsets = previous == null ? measured : previous.refine(measured);
     latestProbeMicros = sample.probeUptimeMicros();
+ latestSample = sample;
     return !offsets.equals(previous);
   }
 
@@ -39,6 +42,23 @@ public final class FollowerClock {
   public void updateSkew(long medianOffsetMicros) {
     if (offsets != null) {
       skewMicros = offsets.getDistanceFrom(medianOffsetMicros);
+    }
+  }
+
+  /** Returns the offsets of the follower's steady clock, or null until that has been set. */
+  public @Nullable OffsetRange findSteadyOffsets() {
+    Long monotonicMicros = latestSample.monotonicMicros();
+    Long sampledOffsetMicros = latestSample.steadyOffsetMicros();
+    return offsets == null || monotonicMicros == null || sampledOffsetMicros == null
+        ? null
+        : offsets.shiftBy(monotonicMicros + sampledOffsetMicros - latestSample.wallMicros());
+  }
+
+  /** Has the next probes set the follower's steady clock. A delayed probe is just as valid. */
+  public void setSteadyClock(long agreedOffsetMicros) {
+    Long monotonicMicros = latestSample.monotonicMicros();
+    if (offsets != null && monotonicMicros != null) {
+      steadyOffsetMicros = latestSample.wallMicros() - offsets.getDistanceFrom(agreedOffsetMicros) - monotonicMicros;
     }
   }
 

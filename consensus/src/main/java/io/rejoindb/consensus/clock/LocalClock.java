@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A data member's own clocks, as of the start of the pass. An <em>offset</em> is a wall-clock time
- * minus this member's uptime, and so is constant for a clock that runs evenly.
+ * minus this member's uptime, and so is constant for a clock that runs evenly. The <em>steady clock</em>
+ * is the monotonic one, set to the last agreed time.
  */
 public final class LocalClock {
   private final ReplicaListener listener;
@@ -25,6 +26,13 @@ public final class LocalClock {
   private long uptimeNanos;
   private long continuousSinceMicros;
   private long skewMicros;
+
+  /** Like {@code uptimeNanos}, but with the whole of each gap. */
+  private long runNanos;
+
+  private boolean hasRun;
+
+  private @Nullable Long steadyOffsetMicros;
   private Message.@Nullable ClockProbe latestProbe;
 
   public LocalClock(
@@ -44,7 +52,9 @@ public final class LocalClock {
     } else {
       uptimeNanos += elapsedNanos;
     }
-    monotonicNanos = nowNanos;
+    runNanos = hasRun ? runNanos + elapsedNanos : 0;
+ hasRun = true;
+ monotonicNanos = nowNanos;
     wallMicros = nowWallMicros;
   }
 
@@ -52,15 +62,15 @@ public final class LocalClock {
   public void recordProbe(Message.@Nullable ClockProbe probe) {
     latestProbe = probe;
     if (probe != null && probe.skewMicros() != null) {
-      setSkewMicros(probe.skewMicros());
-    }
+      setSkewMicros(probe.skewMicros()); }
+    if (probe != null && probe.steadyOffsetMicros() != null) { steadyOffsetMicros = probe.steadyOffsetMicros(); }
   }
 
   /** Returns the answer to the latest probe, if the leader has sent one. */
   public Message.ClockSample createSample() {
     return latestProbe == null
         ? Message.ClockSample.NONE
-        : new Message.ClockSample(latestProbe.uptimeMicros(), wallMicros);
+        : new Message.ClockSample(latestProbe.uptimeMicros(), wallMicros, toMicros(runNanos), steadyOffsetMicros);
   }
 
   /** Returns how far the wall clock was ahead of the group's median when last measured. */
@@ -84,6 +94,19 @@ public final class LocalClock {
 
   public long getOffsetMicros() {
     return wallMicros - getUptimeMicros();
+  }
+
+  /** Returns the offset of the steady clock, or null until that has been set. */
+  public @Nullable OffsetRange findSteadyOffsets() {
+    if (steadyOffsetMicros == null) {
+      return null;
+    }
+    long offsetMicros = toMicros(runNanos) + steadyOffsetMicros - getUptimeMicros();
+    return new OffsetRange(offsetMicros, offsetMicros);
+  }
+
+  public void setSteadyClock(long agreedOffsetMicros) {
+    steadyOffsetMicros = getUptimeMicros() + agreedOffsetMicros - toMicros(runNanos);
   }
 
   public ClockAgreement createAgreement(OffsetRange offsets) {

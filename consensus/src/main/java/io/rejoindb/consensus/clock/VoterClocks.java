@@ -45,6 +45,10 @@ public final class VoterClocks {
         selectValue(this::estimateOffset, majority - 1));
   }
 
+  public boolean isAnswerPending() {
+    return answerPending;
+  }
+
   /** Returns the offset from which skews are measured. Of two in the middle, the leader's wins. */
   public long getMedianOffset() {
     return Math.clamp(

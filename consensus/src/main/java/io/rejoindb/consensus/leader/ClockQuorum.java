@@ -1,5 +1,8 @@
 package io.rejoindb.consensus.leader;
 
+import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.clock.SteadyClocks;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.clock.OffsetRange;
 import io.rejoindb.consensus.clock.VoterClocks;
@@ -20,18 +23,24 @@ import org.jspecify.annotations.Nullable;
  * the host a new {@link ClockAgreement} after each change and each heartbeat interval.
  */
 public final class ClockQuorum {
+  /** A step of the wall clocks counts as correct once it has lasted this many times its size. */
+  private static final int STEP_HOLD_FACTOR = 10;
+
+  private final EventEmitter events;
   private final ReplicaListener listener;
   private final Timing timing;
   private final LocalClock clock;
   private final ProgressTable followers;
   private long continuousSinceMicros;
   private long nextUpdateMicros;
+ private @Nullable Long stepStartMicros;
 
   /** Kept while too few voters answer: a leader without a quorum soon stops serving. */
   private @Nullable OffsetRange agreedOffsets;
 
   public ClockQuorum(
-      Timers timers, ReplicaListener listener, LocalClock clock, ProgressTable followers) {
+      Timers timers, EventEmitter events, ReplicaListener listener, LocalClock clock, ProgressTable followers) {
+ this.events = events;
     this.listener = listener;
     this.timing = timers.getTiming();
     this.clock = clock;
@@ -68,31 +77,78 @@ public final class ClockQuorum {
 
   private void updateAgreement() {
     nextUpdateMicros = clock.getUptimeMicros() + ClockReadings.toMicros(timing.heartbeatInterval());
-    VoterClocks voters = collectVoterClocks();
+    VoterClocks voters = new VoterClocks(Quorum.getDataMajority(followers.getMembership()), clock.getOffsetMicros());
+    SteadyClocks steadyClocks = new SteadyClocks();
+    collectClocks(voters, steadyClocks);
     OffsetRange offsets = voters.findAgreedOffsets();
     if (offsets != null) {
-      agreedOffsets = offsets;
-      long medianOffset = voters.getMedianOffset();
-      clock.setSkewMicros(clock.getOffsetMicros() - medianOffset);
-      followers.getAll().forEach(progress -> progress.getClock().updateSkew(medianOffset));
-    }
-    listener.onClockAgreementChanged(
-        agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
-  }
-
-  private VoterClocks collectVoterClocks() {
-    Membership membership = followers.getMembership();
-    VoterClocks voters =
-        new VoterClocks(Quorum.getDataMajority(membership), clock.getOffsetMicros());
-    for (Seat seat : membership.seats()) {
-      if (seat.isVoter()
-          && !seat.isWitness()
-          && !followers.isSelf(seat)
-          && followers.isAlive(seat)) {
-        Progress holder = followers.findHolder(seat);
-        voters.addVoter(holder == null ? null : holder.getClock().findOffsets());
+      SteadyClocks.Step step = steadyClocks.findStep(offsets);
+      if (step == null || (offsets.isExact() && hasLasted(step))) {
+        followWallClocks(offsets, voters.getMedianOffset());
+      } else if (voters.isAnswerPending()) {
+        agreedOffsets = null;
+      } else {
+        holdStep(step);
       }
     }
-    return voters;
+    listener.onClockAgreementChanged(agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
+  }
+
+  private boolean hasLasted(SteadyClocks.Step step) {
+    return stepStartMicros != null && (clock.getUptimeMicros() - stepStartMicros) / STEP_HOLD_FACTOR >= step.sizeMicros();
+  }
+
+  private void followWallClocks(OffsetRange offsets, long medianOffset) {
+    if (stepStartMicros != null) {
+      stepStartMicros = null;
+      events.emitEvent(ReplicaEvent.Kind.CLOCK_STEP_ENDED, "the group follows its wall clocks again");
+    }
+    agreedOffsets = offsets;
+    updateSkews(medianOffset);
+    if (offsets.isExact()) {
+      setSteadyClocks(medianOffset, true);
+    }
+  }
+
+  /** Requests that depend on which of the two times is correct are refused, and nothing expires early. */
+  private void holdStep(SteadyClocks.Step step) {
+    if (stepStartMicros == null) {
+      stepStartMicros = clock.getUptimeMicros();
+      events.emitEvent(
+          ReplicaEvent.Kind.CLOCK_STEP_HELD,
+          "a majority of the wall clocks has stepped by %d ms against the monotonic clocks; requests that depend on the time are refused until the step is undone or has lasted %d times its size"
+              .formatted(step.sizeMicros() / 1000, STEP_HOLD_FACTOR));
+    }
+    agreedOffsets = step.possibleOffsets();
+    updateSkews(step.steadyOffsetMicros());
+    setSteadyClocks(step.steadyOffsetMicros(), false);
+  }
+
+  private void updateSkews(long correctOffset) {
+    clock.setSkewMicros(clock.getOffsetMicros() - correctOffset);
+    followers.getAll().forEach(progress -> progress.getClock().updateSkew(correctOffset));
+  }
+
+  /** Always sets those of new processes, so that a held step outlasts a rolling restart. */
+  private void setSteadyClocks(long correctOffset, boolean overwrites) {
+    if (overwrites || clock.findSteadyOffsets() == null) {
+      clock.setSteadyClock(correctOffset);
+    }
+    for (Progress progress : followers.getAll()) {
+      if (overwrites || progress.getClock().findSteadyOffsets() == null) {
+        progress.getClock().setSteadyClock(correctOffset);
+      }
+    }
+  }
+
+  private void collectClocks(VoterClocks voters, SteadyClocks steadyClocks) {
+    steadyClocks.addVoter(clock.findSteadyOffsets());
+    for (Seat seat : followers.getMembership().seats()) {
+      if (seat.isVoter() && !seat.isWitness() && !followers.isSelf(seat) && followers.isAlive(seat)) {
+        Progress holder = followers.findHolder(seat);
+        voters.addVoter(holder == null ? null : holder.getClock().findOffsets());
+        steadyClocks.addVoter(holder == null ? null : holder.getClock().findSteadyOffsets());
+      }
+    }
   }
 }

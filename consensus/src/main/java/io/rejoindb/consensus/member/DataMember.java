@@ -372,7 +372,7 @@ public final class DataMember implements MemberBehavior {
                 state, timers, shared.peers(), shared.messenger(), shared.events(), followers),
             observerSync::ensureSynced),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
-        new ClockQuorum(timers, shared.ports().listener(), clock, followers));
+        new ClockQuorum(timers, shared.events(), shared.ports().listener(), clock, followers));
   }
 
   boolean isApplyStalled() {

@@ -59,15 +59,20 @@ public sealed interface Message {
    *
    * @param uptimeMicros the leader's monotonic time of sending
    * @param skewMicros how far the recipient's wall clock is ahead; null until it is measured
+   * @param steadyOffsetMicros the agreed time minus the recipient's monotonic clock; null until it is
+   *     measured, and before peer protocol 5
    */
-  record ClockProbe(long uptimeMicros, @Nullable Long skewMicros) {}
+  record ClockProbe(long uptimeMicros, @Nullable Long skewMicros, @Nullable Long steadyOffsetMicros) {}
 
   /**
    * A data member's wall clock, read after it received the probe with {@code probeUptimeMicros}.
+   *
+   * @param monotonicMicros its monotonic clock at that moment; null before peer protocol 5
+   * @param steadyOffsetMicros that of the last probe that had one, from any leader
    */
-  record ClockSample(long probeUptimeMicros, long wallMicros) {
+  record ClockSample(long probeUptimeMicros, long wallMicros, @Nullable Long monotonicMicros, @Nullable Long steadyOffsetMicros) {
     /** Answers no probe. A witness, which has no wall clock, sends null instead. */
-    public static final ClockSample NONE = new ClockSample(Long.MIN_VALUE, 0);
+    public static final ClockSample NONE = new ClockSample(Long.MIN_VALUE, 0, null, null);
   }
 
   /**

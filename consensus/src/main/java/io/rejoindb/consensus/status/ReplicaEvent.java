@@ -63,6 +63,9 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     /** A planned stop waits, because the quorum needs this process beside silent members. */
     STOP_DELAYED,
     STORAGE_STALLED,
-    STORAGE_RESUMED
+    STORAGE_RESUMED,
+    /** The leader does not follow a step of the wall clocks that the monotonic clocks contradict. */
+    CLOCK_STEP_HELD,
+    CLOCK_STEP_ENDED
   }
 }

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.scenario;
 
+import java.util.List;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
@@ -11,7 +12,7 @@ import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.Violation;
 
-/** Traces with wrong clocks on a minority of the data members. */
+/** Traces with wrong clocks. */
 final class ClockScenarios {
   private static final long HOUR = 3_600 * SECOND;
   private static final long TOLERANCE = 10 * MILLISECOND;
@@ -35,10 +36,46 @@ final class ClockScenarios {
     script.listProcesses("A").getFirst().advanceClock(HOUR);
     requireTime(script);
 
-    Runnable resume = script.suspend(script.listProcesses("ABCDEW"));
+    Runnable resume = script.suspend(script.listProcesses("ABCDW"));
     script.getGroup().environment().loop().runFor(5 * SECOND);
     resume.run();
     requireTime(script);
+  }
+
+  /**
+   * The time source of all members steps in each direction, and stays wrong through a change of
+   * leader and a rolling restart.
+   */
+  static void stepAllClocks(Script script) {
+    for (long skew : new long[] {48 * HOUR, -48 * HOUR}) {
+      setSkew(script, "ABCDEW", skew);
+      checkReportedSkew(script, "ABCDE", skew);
+      for (String name : List.of("A", "B", "C", "D", "E")) {
+        script.cutPower(name);
+        script.restart(name);
+        script.listProcesses(name).getFirst().getClocks().setWallSkew(skew);
+        script.requireConvergence();
+        requireTime(script);
+      }
+      setSkew(script, "ABCDEW", 0);
+      script.check("the time is exact again", hasExactTime(script));
+    }
+  }
+
+  /** A suspension of every machine looks like a step, which the group follows once it has lasted. */
+  static void suspendAllMembers(Script script) {
+    Runnable resume = script.suspend(script.listProcesses("ABCDEW"));
+    script.getGroup().environment().loop().runFor(2 * SECOND);
+    resume.run();
+    script.getGroup().environment().loop().runFor(15 * SECOND);
+    script.check("the step is held", !hasExactTime(script));
+    script.require("the step is accepted", () -> hasExactTime(script));
+  }
+
+  private static boolean hasExactTime(Script script) {
+    return script.getGroup().cluster().listServingCores().stream()
+        .map(CoreHost::findAgreedTime)
+        .anyMatch(time -> time != null && time.isExact());
   }
 
   /** Only B, whose clock is wrong, can be elected, and the correct clocks are no majority. */

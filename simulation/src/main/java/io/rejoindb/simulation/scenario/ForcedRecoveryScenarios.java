@@ -156,9 +156,7 @@ final class ForcedRecoveryScenarios {
     script.requireRefusal();
     script.requireObstacle("ABCDE", RecoveryObstacle.Kind.OTHER_HISTORY);
     checkNoDataIsSetAside(script);
-    script.cutPower("A");
-    script.startEmpty("A");
-  }
+    script.cutPower("A"); script.startEmpty("A"); script.declareAwaitedVolumesLost(); }
 
   /**
    * A's stale volume holds an uncommitted history, whose membership has the latest term. E returns

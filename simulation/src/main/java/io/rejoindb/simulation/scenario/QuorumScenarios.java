@@ -64,8 +64,7 @@ final class QuorumScenarios {
   }
 
   /**
-   * Like {@link #readFromThreeWithoutWitness}, but the witness is not trusted. It vouches for an
-   * empty volume of C instead.
+   * Like {@link #readFromThreeWithoutWitness}, but the witness vouches for an empty volume of C.
    */
   static void readFromThreeBesideEmptyVolume(Script script) {
     List<ReplicaProcess> originals = script.listProcesses("ABC");

@@ -64,7 +64,7 @@ public enum Scenario {
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),
   READ_FROM_THREE_BESIDE_EMPTY_VOLUME(
-      5, 1, Witness.UNTRUSTED, QuorumScenarios::readFromThreeBesideEmptyVolume),
+      5, 1, QuorumScenarios::readFromThreeBesideEmptyVolume),
   START_EMPTY_BESIDE_ABSENT_WITNESS(
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideAbsentWitness),
   START_TWO_EMPTY_BESIDE_ONE_WITNESS(
@@ -117,7 +117,9 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
   RECOVER_UNDER_DELAYED_LEADER(5, 0, SlowLeaderScenarios::recoverUnderDelayedLeader),
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
-  ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
+  STEP_ALL_CLOCKS(5, 1, ClockScenarios::stepAllClocks),
+ SUSPEND_ALL_MEMBERS(5, 1, ClockScenarios::suspendAllMembers),
+ ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
   RESTART_TWO_BESIDE_HUNG_VOTER(5, 1, HungDiskScenarios::restartTwoBesideHungVoter),
   DECLARE_HUNG_VOTER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungVoterLost),
   RESTART_ONE_BESIDE_HUNG_WITNESS(

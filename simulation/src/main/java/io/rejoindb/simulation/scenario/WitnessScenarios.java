@@ -60,9 +60,7 @@ final class WitnessScenarios {
     dropMessagesBetween(script, "AW");
     script.startEmpty(emptyNames);
     script.restart("ABCDEW".replace(emptyNames, ""));
-    if (emptyNames.length() > 1) {
-      script.declareAwaitedVolumesLost();
-    }
+    script.declareAwaitedVolumesLost();
     script.requireWrite();
   }
 

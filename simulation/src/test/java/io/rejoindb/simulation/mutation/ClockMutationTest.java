@@ -67,6 +67,16 @@ class ClockMutationTest {
         .isTrue();
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a step is followed, SteadyClocks, ranges.add(offsets);, ''",
+    "a new process takes the stepped time, ClockQuorum, 'setSteadyClocks(step.steadyOffsetMicros(), false);', ''",
+  })
+  void stepExpiresKeysEarly(String description, String className, String original, String replacement) throws Exception {
+    Patch patch = new Patch(className, original, replacement);
+    assertThat(isViolated(patch, "STEP_ALL_CLOCKS", "KeysNeverExpireEarly")).as(description).isTrue();
+  }
+
   private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
     var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
     return SeedSearch.hasMatch(

@@ -190,7 +190,7 @@ enum Mutation {
   READ_CONFIRMED_WITHOUT_WITNESS(
       Scenario.READ_FROM_THREE_WITHOUT_WITNESS,
       new Patch("ReadRounds", "Quorum.findAgreedValue(", "Quorum.findDataMajorityValue(")),
-  READ_CONFIRMED_WITHOUT_UNTRUSTED_WITNESS(
+  READ_CONFIRMED_WITHOUT_VOUCHING_WITNESS(
       Scenario.READ_FROM_THREE_BESIDE_EMPTY_VOLUME,
       new Patch("ReadRounds", "Quorum.findAgreedValue(", "Quorum.findDataMajorityValue(")),
   NO_BARRIER_AFTER_STALL(

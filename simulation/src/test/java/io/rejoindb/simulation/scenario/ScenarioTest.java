@@ -30,7 +30,7 @@ class ScenarioTest {
           Scenario.PAUSE_VERIFYING_DONOR,
           Scenario.RETURN_WITH_UNSEEN_ENTRIES,
           Scenario.RETURN_WITH_UNSEEN_ENTRIES_TO_SNAPSHOT,
-          Scenario.READ_FROM_THREE_WITHOUT_WITNESS);
+          Scenario.READ_FROM_THREE_WITHOUT_WITNESS, Scenario.READ_FROM_THREE_BESIDE_EMPTY_VOLUME, Scenario.START_EMPTY_BESIDE_WITNESS_VOTER);
 
   /** A verdict of {@code CONVERGED} also shows that the scenario stays within the fault bound. */
   @ParameterizedTest
@@ -62,7 +62,7 @@ class ScenarioTest {
         assertThat(result.failure())
             .as("%s, seed %d", scenario, seed)
             .hasMessageMatching(
-                "Script: expected that (a write is acknowledged|a recovery waits for volumes|RECOVERY_USED_WITNESS is emitted|RECOVERY_PREPARE_STARTED is emitted)");
+                "Script: expected that (a write is acknowledged|a recovery waits for volumes|RECOVERY_USED_WITNESS is emitted|RECOVERY_SKIPPED_VOLUME is emitted|RECOVERY_PREPARE_STARTED is emitted)");
       } else {
         assertThat(result.failure()).as("%s, seed %d", scenario, seed).isNull();
         assertThat(result.verdict()).isEqualTo(Verdict.CONVERGED);
