@@ -114,6 +114,11 @@ public final class Replica {
     member.announcer.setOffer(offer);
   }
 
+  /** Gives a donor the summary of its verified volume, after which it serves the log's entries. */
+  public void setOfferedLog(LogSummary verified) {
+    requireNonNull(member.tailServer).setOfferedLog(verified);
+  }
+
   /** The storage has dropped the entries up to {@code base}. */
   public void onLogCompacted(LogPosition base) {
     if (!state.isStopped()) {

@@ -24,11 +24,13 @@ public record OfferedLog(VolumeOwner owner, DurableState state, LogRange range) 
    */
   public static OfferedLog read(Disk disk, StorageOptions options) throws IOException {
     Identity identity = DonorVolume.readIdentity(disk);
-    String logPath = new DataDirectory(disk, identity.getDataDirectory()).getLogPath();
-    return new OfferedLog(
-        identity.owner(),
-        identity.state(),
-        LogReader.openReadOnly(disk, logPath, options.log()).getRange());
+    return new OfferedLog(identity.owner(), identity.state(), openLog(disk, options).getRange());
+  }
+
+  /** Opens the log of a locked volume for reading, without verifying its store. */
+  public static LogReader openLog(Disk disk, StorageOptions options) throws IOException {
+    String directory = DonorVolume.readIdentity(disk).getDataDirectory();
+    return LogReader.openReadOnly(disk, new DataDirectory(disk, directory).getLogPath(), options.log());
   }
 
   /** Returns the log for a donor's core, which needs no memberships and applies nothing. */

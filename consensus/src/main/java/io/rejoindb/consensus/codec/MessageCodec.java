@@ -1,5 +1,7 @@
 package io.rejoindb.consensus.codec;
 
+import io.rejoindb.consensus.message.Message.TailResponse;
+import io.rejoindb.consensus.message.Message.TailRequest;
 import static io.rejoindb.consensus.codec.EntryCodec.readEntries;
 import static io.rejoindb.consensus.codec.EntryCodec.readMembershipEntry;
 import static io.rejoindb.consensus.codec.EntryCodec.writeEntries;
@@ -64,8 +66,7 @@ public final class MessageCodec {
     LOG_REQUEST,
     LOG_RESPONSE,
     LOG_OFFER,
-    DISMISSAL
-  }
+    DISMISSAL, TAIL_REQUEST, TAIL_RESPONSE }
 
   private static final Type[] TYPES = Type.values();
 
@@ -92,6 +93,7 @@ public final class MessageCodec {
           LogResponse _ ->
           PeerProtocol.V3;
       case LogOffer _, Dismissal _ -> PeerProtocol.V4;
+ case TailRequest _, TailResponse _ -> PeerProtocol.V5;
     };
   }
 
@@ -225,6 +227,17 @@ public final class MessageCodec {
         out.writeEnum(Type.PONG);
         out.writeLong(pong.sendTime());
       }
+      case TailRequest request -> {
+        out.writeEnum(Type.TAIL_REQUEST);
+        writePosition(out, request.after());
+      }
+      case TailResponse response -> {
+        out.writeEnum(Type.TAIL_RESPONSE);
+        writePosition(out, response.after());
+        writePosition(out, response.previous());
+        writeEntries(out, response.entries());
+        StateCodec.writePrefix(out, response.end());
+      }
       case LogRequest request -> {
         out.writeEnum(Type.LOG_REQUEST);
         writePosition(out, request.after());
@@ -282,6 +295,8 @@ public final class MessageCodec {
       case PING -> new Ping(in.readLong(), in.readLong(), readLatencies(in));
       case LOG_REQUEST -> new LogRequest(readPosition(in), in.readInt());
       case LOG_RESPONSE -> new LogResponse(readPosition(in), readEntries(in));
+      case TAIL_REQUEST -> new TailRequest(readPosition(in));
+      case TAIL_RESPONSE -> new TailResponse(readPosition(in), readPosition(in), readEntries(in), StateCodec.readPrefix(in));
       case PONG -> new Pong(in.readLong());
     };
   }

@@ -173,12 +173,12 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V4) ? new GroupFormat(in.readInt()) : GroupFormat.INITIAL, in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean());
   }
 
-  private static void writePrefix(Encoder out, LogPrefix prefix) {
+  static void writePrefix(Encoder out, LogPrefix prefix) {
     writePosition(out, prefix.position());
     ValueCodec.writeLineage(out, prefix.lineage());
   }
 
-  private static LogPrefix readPrefix(Decoder in) {
+  static LogPrefix readPrefix(Decoder in) {
     return new LogPrefix(readPosition(in), ValueCodec.readLineage(in));
   }
 

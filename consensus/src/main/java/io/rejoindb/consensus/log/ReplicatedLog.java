@@ -97,6 +97,11 @@ public final class ReplicatedLog implements LogView {
     return getPosition(commitIndex);
   }
 
+  /** Returns the prefix that covers the whole log of {@code summary}. */
+  public static LogPrefix computePrefix(LogSummary summary) {
+    return new LogPrefix(summary.lastPosition(), new LineageIndex(summary, new TermIndex(summary)).getLineage(summary.lastIndex()));
+  }
+
   /** Returns the prefix up to {@code index}, which is at least the commit index. */
   public LogPrefix getPrefix(LogIndex index) {
     return new LogPrefix(getPosition(index), lineages.getLineage(index));

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.replication.TailFetcher;
 import io.rejoindb.consensus.bootstrap.PlanActivation;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
@@ -69,6 +70,7 @@ public final class DataMember implements MemberBehavior {
   private final AdmissionState admissionState;
   private final Follower follower;
   private final LogCopier logCopier;
+ private final TailFetcher tailFetcher;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
   private final PeerProber prober;
@@ -118,15 +120,14 @@ public final class DataMember implements MemberBehavior {
             clock,
             new LeaderLink(state, timers, shared.messenger(), log, clock::createSample));
     logCopier = new LogCopier(state, timers, shared.messenger(), log, follower);
-    imageFetcher =
-        new ImageFetcher(
+    tailFetcher = new TailFetcher(state, timers, shared.leaderContact(), shared.messenger(), shared.events(), log);
+ imageFetcher = new ImageFetcher(
             state,
             timers,
             shared.leaderContact(),
             shared.events(),
             shared.ports().storage(),
-            log,
-            applier);
+            log, applier, tailFetcher);
     campaign =
         new Campaign(
             state,
@@ -218,7 +219,8 @@ public final class DataMember implements MemberBehavior {
       case Message.Ping ping -> prober.onPing(sender, ping);
       case Message.Pong pong -> prober.onPong(sender, pong);
       case Message.LogRequest request -> peerLogs.onRequest(sender, request);
-      case Message.LogOffer offer -> logCopier.onOffer(sender, envelope.term(), offer);
+      case Message.TailResponse response -> tailFetcher.onResponse(sender, response);
+ case Message.LogOffer offer -> logCopier.onOffer(sender, envelope.term(), offer);
       case Message.LogResponse response -> {
         peerLogs.onResponse(sender, response);
         logCopier.onResponse(sender, envelope.term(), response);

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.member;
 
+import io.rejoindb.consensus.replication.TailServer;
 import io.rejoindb.consensus.election.Ballot;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.log.ReplicatedLog;
@@ -40,7 +41,10 @@ public final class Member {
   /** Null for a witness, and for a process that may not use its volume. */
   public final @Nullable DataMember data;
 
-  final AdmissionState admissionState;
+  /** Null for a witness. */
+ public final @Nullable TailServer tailServer;
+
+ final AdmissionState admissionState;
   final MemberBehavior behavior;
   final Participant participant;
   final Fencing fencing;
@@ -66,7 +70,8 @@ public final class Member {
         identity.kind() == MemberKind.WITNESS
             ? new WitnessLog(state)
             : new ReplicatedLog(state, timers, shared.events(), shared.ports().storage(), summary);
-    admissionState = new AdmissionState(state, shared.events(), log);
+    tailServer = log instanceof ReplicatedLog entries ? new TailServer(state, shared.messenger(), entries) : null;
+ admissionState = new AdmissionState(state, shared.events(), log);
     announcer =
         new Announcer(
             state,

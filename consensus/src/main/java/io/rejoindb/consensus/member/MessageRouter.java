@@ -108,6 +108,11 @@ public final class MessageRouter {
           member.behavior.onVoteGranted(sender, request);
         }
       }
+      case Message.TailRequest request -> {
+        if (isOwnHistory(envelope) && member.tailServer != null) {
+          member.tailServer.onRequest(sender, request);
+        }
+      }
       case Message.Dismissal dismissal -> {
         if (isOwnHistory(envelope)) {
           member.fencing.onDismissal(dismissal);

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.message;
 
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Latencies;
 import io.rejoindb.consensus.model.Lineage;
@@ -141,4 +142,16 @@ public sealed interface Message {
 
   /** Answers a {@link LogRequest}, without entries if the sender's log lacks them. */
   record LogResponse(LogPosition after, List<LogEntry> entries) implements Message {}
+
+  /** Asks a process with a later log, donors included, for the entries that follow {@code after}. */
+  record TailRequest(LogPosition after) implements Message {}
+
+  /**
+   * Answers a {@link TailRequest}, with entries that need not be committed.
+   *
+   * @param previous the position before {@code entries}: the last one at which the logs may match
+   * @param entries empty if the sender has compacted them
+   * @param end the sender's whole log
+   */
+  record TailResponse(LogPosition after, LogPosition previous, List<LogEntry> entries, LogPrefix end) implements Message {}
 }

@@ -40,6 +40,7 @@ public final class ImageFetcher {
   private final Timing timing;
   private final ReplicatedLog log;
   private final LogApplier applier;
+ private final TailFetcher tailFetcher;
   private @Nullable Peer source;
   private @Nullable Peer failedSource;
   private final Timer retryTimer;
@@ -60,7 +61,8 @@ public final class ImageFetcher {
       EventEmitter events,
       ReplicaStorage storage,
       ReplicatedLog log,
-      LogApplier applier) {
+      LogApplier applier, TailFetcher tailFetcher) {
+ this.tailFetcher = tailFetcher;
     this.state = state;
     this.timers = timers;
     this.retryTimer = timers.createTimer();
@@ -73,7 +75,7 @@ public final class ImageFetcher {
   }
 
   public boolean isBusy() {
-    return source != null || discardingStore || log.isInstalling();
+    return source != null || discardingStore || log.isInstalling() || tailFetcher.isBusy();
   }
 
   public void onSnapshotOffer(Peer sender, Message.SnapshotOffer offer) {
@@ -88,6 +90,7 @@ public final class ImageFetcher {
 
   /** Replaces a discarded store without an offer, which a leader with its whole log never sends. */
   public void tick() {
+ tailFetcher.tick();
     Peer leader = leaderContact.findLeader();
     if (log.hasStore() || leader == null || isBusy()) {
       offerTimer = null;
@@ -100,9 +103,20 @@ public final class ImageFetcher {
     }
   }
 
-  /** Copies the whole log of a process that cannot coordinate a recovery itself. */
+  /**
+   * Copies the log of a process that cannot coordinate a recovery itself: only the entries that this
+   * log lacks if possible, and otherwise an image.
+   */
   public void copyLog(Peer peer) {
-    fetchImage(peer, true);
+    if (!log.hasStore() || log.getLastPosition().equals(LogPosition.ZERO)) {
+      fetchImage(peer, true);
+    } else if (!isBusy() && !retryTimer.isRunning()) {
+      tailFetcher.copyTail(peer, () -> {
+        if (!leaderContact.hasLeader()) {
+          fetchImage(peer, true);
+        }
+      });
+    }
   }
 
   private void fetchImage(Peer peer, boolean includeLog) {

@@ -1,5 +1,7 @@
 package io.rejoindb.server.core;
 
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.DurableState;
@@ -35,6 +37,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the cores of a process, and gives other threads access to them. Thread-safe. */
 public final class CoreHost {
+  /** Reads a donor's log, and calls back on any thread, or never if the offer is withdrawn. */
+  public interface EntryReader {
+    void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead);
+  }
+
+
   private final ProcessInfo self;
   private final EventLoop eventLoop;
   private final ConsensusNetwork network;
@@ -99,7 +107,7 @@ public final class CoreHost {
    * @param confirmer implements {@code ReplicaStorage.confirmOffer}, and may call back on any
    *     thread
    */
-  public Core startDonorCore(OfferedLog log, Consumer<Runnable> confirmer) {
+  public Core startDonorCore(OfferedLog log, Consumer<Runnable> confirmer, EntryReader reader) {
     MemberName owner = log.owner().member();
     Core core =
         createCore(
@@ -115,7 +123,11 @@ public final class CoreHost {
         new ReadOnlyStorage() {
           @Override
           public void confirmOffer(Runnable onConfirmed) {
-            confirmer.accept(() -> core.execute(onConfirmed));
+            confirmer.accept(() -> core.execute(onConfirmed)); }
+
+          @Override
+          public void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
+            reader.readEntries(firstIndex, lastIndex, maxByteCount, entries -> core.execute(() -> onRead.accept(entries)));
           }
         });
     return core;

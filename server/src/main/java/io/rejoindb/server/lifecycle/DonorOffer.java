@@ -1,5 +1,7 @@
 package io.rejoindb.server.lifecycle;
 
+import java.util.function.Consumer;
+import io.rejoindb.consensus.model.LogSummary;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.ForeignVolume;
@@ -92,7 +94,7 @@ final class DonorOffer implements ImageProvider {
         node.getCoreHost()
             .startDonorCore(
                 log,
-                onConfirmed -> node.getBlockingExecutor().execute(() -> confirmOffer(onConfirmed)));
+                onConfirmed -> node.getBlockingExecutor().execute(() -> confirmOffer(onConfirmed)), this::readEntries);
     Thread.ofPlatform().name("donor").daemon().start(this::verifyVolume);
   }
 
@@ -130,7 +132,9 @@ final class DonorOffer implements ImageProvider {
     try {
       LocalDisk disk = lockUnchangedVolume();
       try (Closeable _ = this::releaseLock) {
-        reportAdmission(openVolume(disk).getLogSummary().memberships());
+        LogSummary summary = openVolume(disk).getLogSummary();
+ reportAdmission(summary.memberships());
+ publishLog(summary);
       }
       announceOffer(new VolumeOffer(getOwner().member(), true));
       node.logEvent(
@@ -152,6 +156,24 @@ final class DonorOffer implements ImageProvider {
     Seat seat = memberships.getLast().membership().findSeat(owner.member());
     admitted = seat != null && seat.isMatchedBy(log.state().generations());
     node.setForeignVolume(new ForeignVolume(owner.cluster(), owner.group(), describeLogs()));
+  }
+
+  private synchronized void publishLog(LogSummary verified) {
+    requireNonNull(core).submitEvent(replica -> replica.setOfferedLog(verified));
+  }
+
+  private void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
+    node.getBlockingExecutor().execute(() -> {
+      try {
+        LocalDisk disk = lockUnchangedVolume();
+        try (Closeable _ = this::releaseLock) {
+          onRead.accept(OfferedLog.openLog(disk, StorageOptions.DEFAULT).readEntries(firstIndex, lastIndex, maxByteCount));
+        }
+      } catch (IOException | RuntimeException failure) {
+        withdrawAsOutdated();
+        node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, Supervisor.describeFailure(failure));
+      }
+    });
   }
 
   private void confirmOffer(Runnable onConfirmed) {

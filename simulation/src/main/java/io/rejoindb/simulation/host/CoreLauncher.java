@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.host;
 
+import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
@@ -112,7 +113,11 @@ final class CoreLauncher {
   }
 
   private void finishVerification(SimulatedOffer offer) {
-    if (donor != null && process.runOnDisk(offer::verifyVolume)) {
+    CoreHost host = donor;
+    if (host != null && process.runOnDisk(() -> {
+          LogSummary verified = offer.verifyVolume().getLogSummary();
+          host.deliver(replica -> replica.setOfferedLog(verified));
+        })) {
       announceOffer(new VolumeOffer(offer.getLog().owner().member(), true));
     }
     releaseLock();

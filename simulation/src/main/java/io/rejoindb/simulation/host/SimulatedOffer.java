@@ -1,5 +1,8 @@
 package io.rejoindb.simulation.host;
 
+import java.util.List;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.storage.DonorVolume;
 import io.rejoindb.storage.ImageProvider;
@@ -53,6 +56,11 @@ final class SimulatedOffer implements ImageProvider {
   @Override
   public ImageSource exportImage(boolean includeLog) throws IOException {
     return verifyVolume().exportImage(includeLog);
+  }
+
+  List<LogEntry> readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount) throws IOException {
+    checkUnchanged();
+    return OfferedLog.openLog(process.getDisk(), options).readEntries(firstIndex, lastIndex, maxByteCount);
   }
 
   private boolean hasChanged() throws IOException {

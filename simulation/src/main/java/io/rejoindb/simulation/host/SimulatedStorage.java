@@ -198,8 +198,8 @@ public final class SimulatedStorage implements ReplicaStorage {
       LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
     int limit = cluster.getEnvironment().random().nextBoolean() ? maxByteCount : 1_024;
     background.submit(() -> {
-      List<LogEntry> entries =
-          getVolume().readEntries(firstIndex, lastIndex, Math.min(limit, maxByteCount));
+      int byteCount = Math.min(limit, maxByteCount);
+      List<LogEntry> entries = access instanceof VolumeAccess.Donor(var offer) ? offer.readEntries(firstIndex, lastIndex, byteCount) : getVolume().readEntries(firstIndex, lastIndex, byteCount);
       core.deliver(_ -> onRead.accept(entries));
     });
   }

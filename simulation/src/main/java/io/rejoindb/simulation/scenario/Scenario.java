@@ -34,7 +34,8 @@ public enum Scenario {
   ROLL_BACK_TWO_BESIDE_DISCARDED_STORE(5, 0, SmallDiskScenarios::rollBackTwoBesideDiscardedStore),
   ROLL_BACK_THREE_BESIDE_DISCARDED_STORES(
       5, 0, SmallDiskScenarios::rollBackThreeBesideDiscardedStores),
-  SWAP_TWO_HOLDERS_AND_ROLL_BACK_TWO(5, 1, DonorScenarios::swapTwoHoldersAndRollBackTwo),
+  SWAP_LATEST_LOG_BESIDE_SMALL_DISKS(5, 1, Witness.UNTRUSTED, SmallDiskScenarios::swapLatestLogBesideSmallDisks),
+ SWAP_TWO_HOLDERS_AND_ROLL_BACK_TWO(5, 1, DonorScenarios::swapTwoHoldersAndRollBackTwo),
   SWAP_HOLDER_WITH_OTHER_GROUP(5, 0, DonorScenarios::swapHolderWithOtherGroup),
   RESUME_DONOR_WITH_OUTDATED_OFFER(5, 0, DonorScenarios::resumeDonorWithOutdatedOffer),
   START_EMPTY_BESIDE_VERIFYING_DONOR(3, 0, DonorScenarios::startEmptyBesideVerifyingDonor),

@@ -68,6 +68,25 @@ final class SmallDiskScenarios {
     script.startOn(originals);
   }
 
+  /**
+   * Only A has the last entry when the power fails. A and B start on each other's volumes, and no
+   * other has room for a second store.
+   */
+  static void swapLatestLogBesideSmallDisks(Script script) {
+    script.dropEntriesTo("BCDEW");
+    script.submitWrites();
+    script.settle();
+    var originals = script.getVolumes("AB");
+    script.cutPower("ABCDEW");
+    script.heal();
+    script.listProcesses("CDE").forEach(process -> process.getVolume().limitCapacity(1.5, Scenario.SETTINGS.storage()));
+    script.startSwapped(originals);
+    script.restart("CDEW");
+    script.requireWrite();
+    script.cutPower("AB");
+    script.startOn(originals);
+  }
+
   /** Cuts the power of each of {@code names} once it has no store, and then that of the others. */
   static void cutPowerAfterDiscarding(Script script, String names) {
     isolateUntilCompaction(script, names);

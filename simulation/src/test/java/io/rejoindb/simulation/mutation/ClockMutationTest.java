@@ -78,7 +78,9 @@ class ClockMutationTest {
   }
 
   private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
-    var runner = MutantLoader.loadRunner(List.of(patch), classDirectory);
+    // The steady clocks hide some mutants, but not after a cold restart or beside an earlier release.
+    Patch ignoreSteadyClocks = new Patch("SteadyClocks", "ranges.add(offsets);", "");
+    var runner = MutantLoader.loadRunner(scenario.equals("STEP_ALL_CLOCKS") ? List.of(patch) : List.of(patch, ignoreSteadyClocks), classDirectory);
     return SeedSearch.hasMatch(
         MAX_SEED_COUNT, seed -> runner.apply(scenario, seed).equals(invariant));
   }
