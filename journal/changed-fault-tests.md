@@ -671,3 +671,17 @@ The independent test of a renamed hash requires three repeated lines as its set-
 ## The limit on resends in the simulator
 
 A router now fails a call that was in flight at two servers that ended. The simulated gateways with the long timeout, at which no request may fail, run without that rule (`SimulatedGateway.mayRequestEndServer`), so their checks are unchanged. Those with a short timeout run with it.
+## Witnesses that vouched for an empty volume
+
+An untrusted witness [no longer does](bugs/rolled-back-witness-loses-write.md), so these tests required a recovery that must now wait.
+
+- `START_EMPTY_BESIDE_WITNESS_VOTER`, `START_TWO_EMPTY_BESIDE_ONE_WITNESS` and `READ_FROM_THREE_BESIDE_EMPTY_VOLUME` keep their steps and mutants with a trusted witness. `ScenarioTest` also runs them with the default.
+- `DECLARE_EMPTY_MEMBER_LOST`, `ABANDON_UNCOMMITTED_HISTORY` and `RECOVER_BESIDE_BROKEN_WITNESS_LINK` declare each empty volume lost, and so do `ColdRestartTest` and `WitnessTest` with an untrusted witness. The audit's `restart_during_recovery` rolls one back without a declaration only if the witness is trusted.
+
+## Logs of a replaced history without a leader
+
+`ROLL_BACK_TO_REPLACED_HISTORY` required a member to set its log aside for a majority without a leader, which [lost data](bugs/abandoned-force-recover-discards-intact-volumes.md). It now requires the log to stay, and declares the member lost, as it did before. `RebuildGroupTest` declares it too. The simulated operator detaches such a volume when `status` would advise that.
+
+## A suspension of all machines
+
+It cannot be told from a [step of all wall clocks](bugs/clock-step-deletes-keys.md). `LEAD_WITH_WRONG_CLOCKS` therefore leaves one member running when it requires an accurate time, and `SUSPEND_ALL_MEMBERS` covers the rest. The earlier mutants of `ClockMutationTest` run without the steady clocks, which hide two of them.

@@ -47,5 +47,5 @@ Any other recovery takes 3 s longer if a witness is down and not yet `ABSENT`.
 `UnwitnessedWriteTest` covers the bounded wait. Its expected failures show the other two cases, and a write after the last watermark.
 
 **Outcome.** An empty volume now counts only beside a matching witness voter or a declaration, which closes the case of the `ABSENT` witness and of groups without one.
-The argument above was wrong in one step: the second run need not recover *unattended*. A rolled-back witness and three matching copies remain, as [limits](../../docs/guarantees.md#limits).
+The argument above was wrong in one step: the second run need not recover *unattended*. A rolled-back witness was [closed later](rolled-back-witness-loses-write.md). Three matching copies remain, as a [limit](../../docs/guarantees.md#limits).
 See [outside evidence](../outside-evidence.md).

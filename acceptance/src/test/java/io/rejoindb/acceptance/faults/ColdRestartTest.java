@@ -56,7 +56,7 @@ class ColdRestartTest {
         Thread.sleep(random.nextInt(MAX_START_GAP_MILLIS));
       }
 
-      if (hasBadVolumes && witnessCount == 0) {
+      if (hasBadVolumes) {
         cluster.waitUntil(
             GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
         declareLostOnceAwaited(cluster, members.get(1));

@@ -81,6 +81,9 @@ class RebuildGroupTest {
 
     newVolumes.remove(MEMBERS.getLast());
     restartOn(newVolumes);
+    cluster.waitUntilVolumesOpen();
+    cluster.waitUntil(GROUP, group -> group.obstacle() == RecoveryObstacle.Kind.OTHER_HISTORY);
+    Cli.assertSucceeds("declare-lost", "--config", cluster.getConfig().getFile(), MEMBERS.getLast());
     cluster.waitUntilHealthy();
     assertThat(cluster.getProcess(MEMBERS.getLast()).hasLoggedEvent("HISTORY_REPLACED")).isTrue();
     assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(11);

@@ -79,9 +79,9 @@ class WitnessTest {
     cluster.start(killOrder.subList(0, killOrder.size() - 1));
     cluster.waitUntilVolumesOpen();
     if (!isWitnessTrusted) {
-      declareLostOnceAwaited(cluster, members.getFirst());
-    } else if (damage == Damage.EMPTY) {
-      // One witness stands in for only one of the two members.
+      declareLostOnceAwaited(cluster, members.getFirst()); }
+    if (damage == Damage.EMPTY) {
+      // A trusted witness stands in for only one of the two members.
       cluster.waitUntil(
           GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
       assertGroupRefuses(cluster, members.subList(1, 5));

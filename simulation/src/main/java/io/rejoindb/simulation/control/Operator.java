@@ -220,7 +220,7 @@ public final class Operator {
     History successor = history.isSuccessorOf(best) ? history : best;
     if (!isAdvisedToChooseHistory()) { return false; }
     // Without a leader, no member knows whether a ballot has confirmed the successor.
-    if (isHeldByMajority(successor)) { return !history.equals(successor); }
+    if (successor.equals(best) && isHeldByMajority(best)) { return !history.equals(best); }
     return committedLog.hasServed(successor.id())
         ? (faultBound.isExceeded() || lacksMajority(successor)) && !history.equals(best)
         : history.equals(successor) && hasAncestorLog(successor);
