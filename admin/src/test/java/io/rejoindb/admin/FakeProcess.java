@@ -136,7 +136,8 @@ public final class FakeProcess {
         null,
         null,
         LogPosition.ZERO,
-        GroupFormat.LATEST, false);
+        GroupFormat.LATEST,
+        false);
   }
 
   private static GenerationId createGenerationId() {

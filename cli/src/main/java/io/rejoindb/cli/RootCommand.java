@@ -1,6 +1,5 @@
 package io.rejoindb.cli;
 
-import io.rejoindb.cli.operations.RestoreSetAsideCommand;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
@@ -22,6 +21,7 @@ import io.rejoindb.cli.operations.InitCommand;
 import io.rejoindb.cli.operations.InspectCommand;
 import io.rejoindb.cli.operations.MoveLeaderCommand;
 import io.rejoindb.cli.operations.ReplaceMemberCommand;
+import io.rejoindb.cli.operations.RestoreSetAsideCommand;
 import io.rejoindb.cli.operations.RollingRestartCommand;
 import io.rejoindb.cli.operations.SafeToStopCommand;
 import io.rejoindb.cli.operations.StatusCommand;
@@ -121,7 +121,8 @@ public final class RootCommand {
           RestoreRecordsCommand.class,
           ExportCommand.class,
           ImportCommand.class,
-          InspectCommand.class, RestoreSetAsideCommand.class,
+          InspectCommand.class,
+          RestoreSetAsideCommand.class,
           SchedulerCommand.class,
           BenchCommand.class,
           CheckCommand.class,

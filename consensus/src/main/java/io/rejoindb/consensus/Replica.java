@@ -1,6 +1,5 @@
 package io.rejoindb.consensus;
 
-import io.rejoindb.consensus.model.History;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.member.DataMember;
@@ -10,6 +9,7 @@ import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.BootstrapPlan;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;

@@ -96,7 +96,8 @@ public final class Fixtures {
         null,
         null,
         LogPosition.ZERO,
-        GroupFormat.LATEST, false);
+        GroupFormat.LATEST,
+        false);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

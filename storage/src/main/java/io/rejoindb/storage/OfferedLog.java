@@ -30,7 +30,8 @@ public record OfferedLog(VolumeOwner owner, DurableState state, LogRange range) 
   /** Opens the log of a locked volume for reading, without verifying its store. */
   public static LogReader openLog(Disk disk, StorageOptions options) throws IOException {
     String directory = DonorVolume.readIdentity(disk).getDataDirectory();
-    return LogReader.openReadOnly(disk, new DataDirectory(disk, directory).getLogPath(), options.log());
+    return LogReader.openReadOnly(
+        disk, new DataDirectory(disk, directory).getLogPath(), options.log());
   }
 
   /** Returns the log for a donor's core, which needs no memberships and applies nothing. */

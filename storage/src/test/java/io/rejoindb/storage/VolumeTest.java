@@ -1,6 +1,5 @@
 package io.rejoindb.storage;
 
-import java.util.Random;
 import static io.rejoindb.storage.Fixtures.BLOCK;
 import static io.rejoindb.storage.Fixtures.createEntries;
 import static io.rejoindb.storage.Fixtures.createOwner;
@@ -34,6 +33,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -211,7 +211,8 @@ class VolumeTest {
     subject.volume.getRepair().setReplacedDataAside();
     subject.reopen();
     assertEmptyWithTerm();
-    subject.volume.saveState(subject.volume.getState().withHistory(before.history().advanceToEpoch(1, new Random(1))));
+    subject.volume.saveState(
+        subject.volume.getState().withHistory(before.history().advanceToEpoch(1, new Random(1))));
     subject.volume.close();
 
     ReplacedData.restoreDirectory(subject.disk, "set-aside-1", StorageOptions.DEFAULT);
@@ -224,7 +225,8 @@ class VolumeTest {
     assertThat(subject.volume.getState().generations()).containsAll(before.generations());
   }
 
-  @Test void compactionBoundsTheLogAndNeverPassesTheFlushedIndex() throws IOException {
+  @Test
+  void compactionBoundsTheLogAndNeverPassesTheFlushedIndex() throws IOException {
     List<LogEntry> entries = createEntries(1, 1, 200, 100);
     subject.commitEach(entries);
     long base = subject.volume.runMaintenance().index().value();

@@ -1,13 +1,14 @@
 package io.rejoindb.topology;
 
-import io.rejoindb.topology.GossipMessage.Seats;
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
-import java.util.List;
-import java.util.LinkedHashSet;
+import io.rejoindb.topology.GossipMessage.Seats;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The members of one observer group that have answered a round. A name that {@code replace-member}
  * has retired may still answer, so only those in the latest reported membership count. Each

@@ -1,13 +1,5 @@
 package io.rejoindb.topology;
 
-import io.rejoindb.consensus.model.Seat;
-import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.MembershipEntry;
-import io.rejoindb.consensus.model.MemberAddress;
-import java.util.function.Function;
-import java.util.function.BooleanSupplier;
-import io.rejoindb.topology.GossipMessage.SeatRequest;
-import io.rejoindb.topology.GossipMessage.Seats;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.rejoindb.config.ClusterDimensions;
@@ -15,12 +7,18 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LeaderHint;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.MembershipEntry;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
 import java.time.Duration;
@@ -30,7 +28,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +44,9 @@ public final class Gossip implements OutsideWatermarks {
   private final Consumer<Consumer<SlotOwnership>> ownershipReader;
   private final Consumer<GroupId> onUnlistedOwner;
   private final Supplier<@Nullable ReplicaStatus> statusSupplier;
- private final BooleanSupplier isOpeningVolume;
- private final Function<GroupId, List<MemberAddress>> peerLister;
- private final GossipAgent agent;
+  private final BooleanSupplier isOpeningVolume;
+  private final Function<GroupId, List<MemberAddress>> peerLister;
+  private final GossipAgent agent;
 
   /**
    * Creates an idle gossip.
@@ -58,15 +58,19 @@ public final class Gossip implements OutsideWatermarks {
    * @param isOpeningVolume whether {@code statusSupplier} will return a status shortly
    * @param peerLister returns the connected processes of a group, on the core thread
    */
- public Gossip(
+  public Gossip(
       Topology topology,
       PeerConnector connector,
       EventLoop coreLoop,
       Supplier<@Nullable ReplicaStatus> statusSupplier,
       Consumer<Consumer<SlotOwnership>> ownershipReader,
-      Consumer<GroupId> onUnlistedOwner, BooleanSupplier isOpeningVolume, Function<GroupId, List<MemberAddress>> peerLister) {
+      Consumer<GroupId> onUnlistedOwner,
+      BooleanSupplier isOpeningVolume,
+      Function<GroupId, List<MemberAddress>> peerLister) {
     this.onUnlistedOwner = onUnlistedOwner;
- this.statusSupplier = statusSupplier; this.isOpeningVolume = isOpeningVolume; this.peerLister = peerLister;
+    this.statusSupplier = statusSupplier;
+    this.isOpeningVolume = isOpeningVolume;
+    this.peerLister = peerLister;
     this.ownershipReader = ownershipReader;
     this.topology = topology;
     this.dimensions = topology.getLayout().getDimensions();
@@ -81,17 +85,20 @@ public final class Gossip implements OutsideWatermarks {
   }
 
   /** Makes a witness, which takes no other part in gossip, tell the addresses of its peers. */
-  public static void servePeerAddresses(PeerConnector connector, Function<GroupId, List<MemberAddress>> peerLister) {
+  public static void servePeerAddresses(
+      PeerConnector connector, Function<GroupId, List<MemberAddress>> peerLister) {
     GossipTraffic traffic = new GossipTraffic();
-    connector.accept(Purpose.GOSSIP, channel ->
-        new ChannelLink(channel, connector.getChannelProtocol(channel), traffic)
-            .setReceiver((link, message) -> {
-              if (message instanceof SeatRequest(var group)) {
-                link.send(Seats.createWithoutLog(false, peerLister.apply(group)));
-              } else {
-                link.close();
-              }
-            }));
+    connector.accept(
+        Purpose.GOSSIP,
+        channel ->
+            new ChannelLink(channel, connector.getChannelProtocol(channel), traffic)
+                .setReceiver((link, message) -> {
+                  if (message instanceof SeatRequest(var group)) {
+                    link.send(Seats.createWithoutLog(false, peerLister.apply(group)));
+                  } else {
+                    link.close();
+                  }
+                }));
   }
 
   /** Accepts and dials neighbors. Any thread may call it. */
@@ -220,10 +227,13 @@ public final class Gossip implements OutsideWatermarks {
       if (status == null || latest == null || history == null) {
         return Seats.createWithoutLog(status == null && isOpeningVolume.getAsBoolean(), peers);
       }
-      List<MemberName> holders = latest.membership().seats().stream().filter(seat -> !seat.isWitness()).map(Seat::name).toList();
+      List<MemberName> holders =
+          latest.membership().seats().stream()
+              .filter(seat -> !seat.isWitness())
+              .map(Seat::name)
+              .toList();
       return new Seats(false, history.epoch(), status.report().lastPosition(), holders, peers);
     }
-
 
     @Override
     public void readOwnership(Consumer<SlotOwnership> onConfirmed) {

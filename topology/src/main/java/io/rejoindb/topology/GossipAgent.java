@@ -1,7 +1,5 @@
 package io.rejoindb.topology;
 
-import io.rejoindb.topology.GossipMessage.SeatRequest;
-import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotAssignment;
@@ -18,6 +16,8 @@ import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
 import io.rejoindb.topology.GossipMessage.OwnershipAnswer;
 import io.rejoindb.topology.GossipMessage.OwnershipRequest;
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.topology.GossipMessage.Views;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
@@ -61,7 +61,7 @@ public final class GossipAgent implements OutsideWatermarks {
   private final WatermarkTable ownWatermarks = new WatermarkTable();
 
   private final ObserverTimeout observerTimeout = new ObserverTimeout();
- private final FallbackLinks fallbackLinks;
+  private final FallbackLinks fallbackLinks;
   private final SlotMapConfirmer confirmer;
   private final AddressVerifier addressVerifier;
 
@@ -151,8 +151,10 @@ public final class GossipAgent implements OutsideWatermarks {
     createRound(watermark, onSynced).askQuorum(timeout);
   }
 
-  private ObserverRound createRound(@Nullable Watermark syncedWatermark, Consumer<Answers> onFinished) {
-    return new ObserverRound(topology, host, syncedWatermark, ownWatermarks, observerTimeout, onFinished);
+  private ObserverRound createRound(
+      @Nullable Watermark syncedWatermark, Consumer<Answers> onFinished) {
+    return new ObserverRound(
+        topology, host, syncedWatermark, ownWatermarks, observerTimeout, onFinished);
   }
 
   @Override
@@ -215,7 +217,7 @@ public final class GossipAgent implements OutsideWatermarks {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
       case Claims _, OwnershipAnswer _, Seats _ -> {}
- case SeatRequest _ -> link.send(host.describeSeats());
+      case SeatRequest _ -> link.send(host.describeSeats());
       case OwnershipRequest request -> answerOwnership(request, link::send);
       case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);

@@ -1,7 +1,5 @@
 package io.rejoindb.topology;
 
-import io.rejoindb.topology.GossipMessage.SeatRequest;
-import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotEpoch;
@@ -17,6 +15,8 @@ import io.rejoindb.topology.GossipMessage.Claims;
 import io.rejoindb.topology.GossipMessage.Digest;
 import io.rejoindb.topology.GossipMessage.OwnershipAnswer;
 import io.rejoindb.topology.GossipMessage.OwnershipRequest;
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.topology.GossipMessage.Views;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
@@ -42,8 +42,8 @@ public final class GossipCodec {
   private static final int WATERMARKS_WITH_LINEAGE = 6;
   private static final int OWNERSHIP_REQUEST = 7;
   private static final int OWNERSHIP_ANSWER = 8;
- private static final int SEAT_REQUEST = 9;
- private static final int SEATS = 10;
+  private static final int SEAT_REQUEST = 9;
+  private static final int SEATS = 10;
 
   private GossipCodec() {}
 
@@ -192,7 +192,12 @@ public final class GossipCodec {
   }
 
   private static Seats readSeats(Decoder in) {
-    return new Seats(in.readBoolean(), in.readInt(), ValueCodec.readPosition(in), in.readList(ValueCodec::readName), in.readList(GossipCodec::readMember));
+    return new Seats(
+        in.readBoolean(),
+        in.readInt(),
+        ValueCodec.readPosition(in),
+        in.readList(ValueCodec::readName),
+        in.readList(GossipCodec::readMember));
   }
 
   private static void writeOwnershipAnswer(Encoder out, OwnershipAnswer answer) {

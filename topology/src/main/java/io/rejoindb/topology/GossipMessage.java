@@ -1,11 +1,11 @@
 package io.rejoindb.topology;
 
-import io.rejoindb.consensus.model.MemberAddress;
-import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
 import java.util.List;
 
 /** One frame of a gossip connection. */
@@ -50,7 +50,13 @@ public sealed interface GossipMessage {
    * @param holders the data members in the log's latest membership; empty without a log
    * @param peers the processes of the group to which it is connected
    */
-  record Seats(boolean isPending, int epoch, LogPosition lastPosition, List<MemberName> holders, List<MemberAddress> peers) implements GossipMessage {
+  record Seats(
+      boolean isPending,
+      int epoch,
+      LogPosition lastPosition,
+      List<MemberName> holders,
+      List<MemberAddress> peers)
+      implements GossipMessage {
     static Seats createWithoutLog(boolean isPending, List<MemberAddress> peers) {
       return new Seats(isPending, 0, LogPosition.ZERO, List.of(), peers);
     }

@@ -1,30 +1,28 @@
 package io.rejoindb.topology;
 
-import java.util.function.BiConsumer;
-import java.util.Optional;
-import java.util.stream.Stream;
-import io.rejoindb.topology.GossipMessage.SeatRequest;
-import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
+import io.rejoindb.topology.GossipMessage.SeatRequest;
+import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
 import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +59,10 @@ final class ObserverRound {
       Topology topology,
       GossipHost host,
       @Nullable Watermark syncedWatermark,
-      WatermarkTable answers, ObserverTimeout observerTimeout, Consumer<Answers> onFinished) {
- this.observerTimeout = observerTimeout;
+      WatermarkTable answers,
+      ObserverTimeout observerTimeout,
+      Consumer<Answers> onFinished) {
+    this.observerTimeout = observerTimeout;
     this.topology = topology;
     this.host = host;
     this.syncedWatermark = syncedWatermark;
@@ -78,10 +78,12 @@ final class ObserverRound {
   void askAll(Duration timeout) {
     awaitsAll = true;
     askQuorum(timeout);
-    host.schedule(timeout, () -> {
-      awaitsAll = false;
-      checkCompletion();
-    });
+    host.schedule(
+        timeout,
+        () -> {
+          awaitsAll = false;
+          checkCompletion();
+        });
   }
 
   /**
@@ -93,14 +95,15 @@ final class ObserverRound {
     askSilentObservers();
     host.schedule(Duration.ZERO, this::checkCompletion);
     host.schedule(RETRY_INTERVAL, this::retryUntilQuorum);
- host.schedule(RETRY_INTERVAL, this::askWitnessesForAddresses);
- }
+    host.schedule(RETRY_INTERVAL, this::askWitnessesForAddresses);
+  }
 
- private void askSilentObservers() {
+  private void askSilentObservers() {
     for (GroupId observerGroup : observers.groups()) {
       for (MemberAddress target : listCandidates(observerGroup)) {
         if (!getSeats(observerGroup).hasAnswered(target.name()) && pendingTargets.add(target)) {
-          host.connect(target.name(), target.address(), link -> sendRequest(observerGroup, target, link));
+          host.connect(
+              target.name(), target.address(), link -> sendRequest(observerGroup, target, link));
         }
       }
     }
@@ -113,7 +116,11 @@ final class ObserverRound {
                 .distinct()
                 .flatMap(this::streamAddresses),
             seats.listReportedPeers().stream()
-                .filter(peer -> topology.getLayout().parseGroup(peer.name()).equals(Optional.of(observerGroup))))
+                .filter(peer ->
+                    topology
+                        .getLayout()
+                        .parseGroup(peer.name())
+                        .equals(Optional.of(observerGroup))))
         .toList();
   }
 
@@ -124,7 +131,8 @@ final class ObserverRound {
   }
 
   private Stream<MemberAddress> streamAddresses(MemberName name) {
-    return topology.getCandidateAddresses(name).stream().map(address -> new MemberAddress(name, address));
+    return topology.getCandidateAddresses(name).stream()
+        .map(address -> new MemberAddress(name, address));
   }
 
   private AnsweredSeats getSeats(GroupId observerGroup) {
@@ -138,7 +146,9 @@ final class ObserverRound {
     }
   }
 
-  /** A group without a leader publishes no addresses, and its witness may be all that has not moved. */
+  /**
+   * A group without a leader publishes no addresses, and its witness may be all that has not moved.
+   */
   private void askWitnessesForAddresses() {
     if (isFinished || hasQuorum()) {
       return;
@@ -146,7 +156,11 @@ final class ObserverRound {
     for (GroupId observerGroup : observers.groups()) {
       topology.getLayout().getWitnesses(observerGroup).stream()
           .flatMap(this::streamAddresses)
-          .forEach(witness -> host.connect(witness.name(), witness.address(), link -> requestAddresses(observerGroup, link)));
+          .forEach(witness ->
+              host.connect(
+                  witness.name(),
+                  witness.address(),
+                  link -> requestAddresses(observerGroup, link)));
     }
   }
 
@@ -227,14 +241,14 @@ final class ObserverRound {
 
   private void finishRequest(MemberAddress target) {
     pendingTargets.remove(target);
- finishedTargets.add(target);
+    finishedTargets.add(target);
     host.schedule(Duration.ZERO, this::checkCompletion);
   }
 
   private boolean hasQuorum() {
     ToIntFunction<GroupId> countAnswers =
         observerGroup -> Math.min(getSeats(observerGroup).countAnswers(), observers.groupSize());
- unconfiguredObserver = unconfiguredObserver.or(topology::findUnconfiguredObserver);
+    unconfiguredObserver = unconfiguredObserver.or(topology::findUnconfiguredObserver);
     return unconfiguredObserver.isEmpty()
         && (syncedWatermark == null
             ? countedObservers.isReadQuorum(countAnswers)
@@ -250,7 +264,7 @@ final class ObserverRound {
   private void finishRound() {
     if (!isFinished) {
       isFinished = true;
- observerTimeout.recordResult(!hasQuorum() && !finishedTargets.containsAll(pendingTargets));
+      observerTimeout.recordResult(!hasQuorum() && !finishedTargets.containsAll(pendingTargets));
       links.forEach(GossipLink::close);
       onFinished.accept(
           new Answers(
@@ -265,7 +279,9 @@ final class ObserverRound {
     return countedObservers.groups().stream()
         .flatMap(observerGroup -> {
           AnsweredSeats seats = getSeats(observerGroup);
-          return (seats.listHolders().isEmpty() ? streamKnownNames(observerGroup) : seats.listHolders().stream())
+          return (seats.listHolders().isEmpty()
+                  ? streamKnownNames(observerGroup)
+                  : seats.listHolders().stream())
               .filter(name -> !seats.hasAnswered(name));
         })
         .distinct()

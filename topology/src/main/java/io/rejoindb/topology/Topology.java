@@ -343,7 +343,8 @@ public final class Topology {
    * one at which it was last seen. A group without a leader publishes no change.
    */
   List<Address> getCandidateAddresses(MemberName name) {
-    return Stream.of(findAddress(name),
+    return Stream.of(
+            findAddress(name),
             configuredAddresses.findAddress(name),
             Optional.ofNullable(inboundAddresses.get(name)))
         .flatMap(Optional::stream)

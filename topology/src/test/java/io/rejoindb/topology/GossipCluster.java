@@ -119,7 +119,9 @@ final class GossipCluster implements AutoCloseable {
       topology =
           new Topology(
               configuredLayout, name, getAddress(name), other -> Optional.of(getAddress(other)));
-      gossip = new Gossip(topology, this, loop, () -> status, _ -> {}, _ -> {}, () -> false, _ -> List.of());
+      gossip =
+          new Gossip(
+              topology, this, loop, () -> status, _ -> {}, _ -> {}, () -> false, _ -> List.of());
       channels.add(
           new ServerBootstrap()
               .group(loop)
@@ -235,7 +237,8 @@ final class GossipCluster implements AutoCloseable {
               null,
               null,
               LogPosition.ZERO,
-              GroupFormat.LATEST, false);
+              GroupFormat.LATEST,
+              false);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

@@ -1,6 +1,5 @@
 package io.rejoindb.topology;
 
-import io.rejoindb.topology.GossipMessage.Seats;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotOwnership;
@@ -8,6 +7,7 @@ import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.topology.GossipMessage.Seats;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -107,7 +107,10 @@ final class ManualNetwork {
     @Override
     public void connect(MemberName name, Address address, Consumer<GossipLink> onFinished) {
       Replica known = replicas.get(new MemberAddress(name, address));
-      scheduleTask(known == null ? Duration.ZERO : known.connectDelay, () -> { Replica target = replicas.get(new MemberAddress(name, address));
+      scheduleTask(
+          known == null ? Duration.ZERO : known.connectDelay,
+          () -> {
+            Replica target = replicas.get(new MemberAddress(name, address));
             if (target == null || target.partitionId != partitionId) {
               onFinished.accept(null);
               return;

@@ -1,24 +1,26 @@
 package io.rejoindb.topology;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
-import io.rejoindb.consensus.model.LogIndex;
-import io.rejoindb.consensus.model.Term;
-import io.rejoindb.consensus.model.LogPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.Address;
+import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.topology.ManualNetwork.Replica;
+import io.rejoindb.consensus.model.Term;
+import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.ManualNetwork.Replica;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
-import java.time.Duration;
-import io.rejoindb.config.ClusterLayout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Group 0 asks group 1, whose members are retired, have moved, or are slow. */
 class ObserverRoundTest {
   private static final ClusterLayout LAYOUT = new ClusterLayout("orders", 2, 5, 0);
@@ -40,11 +42,11 @@ class ObserverRoundTest {
     "'', 5, 62, true",
     "'', '', 234, true"
   })
-  void countsOnlyNamesInTheLatestMembership(String outdated, String current, String empty, boolean expected) {
+  void countsOnlyNamesInTheLatestMembership(
+      String outdated, String current, String empty, boolean expected) {
     startObservers(outdated).forEach(observer -> observer.seats = OLD_SEATS);
     startObservers(current).forEach(observer -> observer.seats = NEW_SEATS);
     startObservers(empty);
-    
 
     assertThat(fetchWatermarks().hasQuorum()).isEqualTo(expected);
   }
@@ -61,7 +63,10 @@ class ObserverRoundTest {
 
   @Test
   void dialsTheAddressesThatAnObserverReports() {
-    List<MemberAddress> movedPeers = listNames("12").stream().map(name -> new MemberAddress(name, new Address("moved", 7000))).toList();
+    List<MemberAddress> movedPeers =
+        listNames("12").stream()
+            .map(name -> new MemberAddress(name, new Address("moved", 7000)))
+            .toList();
     movedPeers.forEach(peer -> network.startReplica(peer, _ -> Optional.empty()));
     startObservers("0").getFirst().seats = Seats.createWithoutLog(false, movedPeers);
 
@@ -86,16 +91,24 @@ class ObserverRoundTest {
 
   private List<Replica> startObservers(String numbers) {
     List<Replica> observers = listNames(numbers).stream().map(this::startReplica).toList();
-    observers.forEach(observer -> coordinator.topology.recordInboundPeer(observer.topology.getSelf()));
+    observers.forEach(
+        observer -> coordinator.topology.recordInboundPeer(observer.topology.getSelf()));
     return observers;
   }
 
   private Replica startReplica(MemberName name) {
-    return network.startReplica(new MemberAddress(name, GossipCluster.getAddress(name)), other -> Optional.of(GossipCluster.getAddress(other)));
+    return network.startReplica(
+        new MemberAddress(name, GossipCluster.getAddress(name)),
+        other -> Optional.of(GossipCluster.getAddress(other)));
   }
 
   private static Seats createSeats(long lastIndex, String numbers) {
-    return new Seats(false, 0, new LogPosition(new Term(1), new LogIndex(lastIndex)), listNames(numbers), List.of());
+    return new Seats(
+        false,
+        0,
+        new LogPosition(new Term(1), new LogIndex(lastIndex)),
+        listNames(numbers),
+        List.of());
   }
 
   private static List<MemberName> listNames(String numbers) {

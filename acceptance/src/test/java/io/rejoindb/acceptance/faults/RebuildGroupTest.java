@@ -83,7 +83,8 @@ class RebuildGroupTest {
     restartOn(newVolumes);
     cluster.waitUntilVolumesOpen();
     cluster.waitUntil(GROUP, group -> group.obstacle() == RecoveryObstacle.Kind.OTHER_HISTORY);
-    Cli.assertSucceeds("declare-lost", "--config", cluster.getConfig().getFile(), MEMBERS.getLast());
+    Cli.assertSucceeds(
+        "declare-lost", "--config", cluster.getConfig().getFile(), MEMBERS.getLast());
     cluster.waitUntilHealthy();
     assertThat(cluster.getProcess(MEMBERS.getLast()).hasLoggedEvent("HISTORY_REPLACED")).isTrue();
     assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(11);

@@ -79,7 +79,8 @@ class WitnessTest {
     cluster.start(killOrder.subList(0, killOrder.size() - 1));
     cluster.waitUntilVolumesOpen();
     if (!isWitnessTrusted) {
-      declareLostOnceAwaited(cluster, members.getFirst()); }
+      declareLostOnceAwaited(cluster, members.getFirst());
+    }
     if (damage == Damage.EMPTY) {
       // A trusted witness stands in for only one of the two members.
       cluster.waitUntil(

@@ -1,7 +1,5 @@
 package io.rejoindb.admin.operation;
 
-import io.rejoindb.consensus.model.GenerationId;
-import java.util.HashSet;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Poller;
@@ -13,6 +11,7 @@ import io.rejoindb.admin.status.GroupStatus;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberKind;
@@ -24,6 +23,7 @@ import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -122,10 +122,15 @@ public final class ForcedRecovery {
     GroupUpdater.raiseRecoveredGroups(
         client, outcomes.stream().map(Outcome::group).toList(), poller);
     return SlotAssigner.confirmRecoveredGroups(
-        client, outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")), this::isGivenUp, poller); }
+        client,
+        outcomes.stream().map(Outcome::detail).collect(Collectors.joining("\n")),
+        this::isGivenUp,
+        poller);
+  }
 
   private boolean isGivenUp(GroupView.Responder holder) {
-    return lostMembers.contains(holder.name()) || holder.report().generations().stream().anyMatch(comparedGenerations::contains);
+    return lostMembers.contains(holder.name())
+        || holder.report().generations().stream().anyMatch(comparedGenerations::contains);
   }
 
   /**
@@ -211,8 +216,9 @@ public final class ForcedRecovery {
               group,
               new AdminAction.ForceRecover(/* acceptDataLoss= */ true, requiredLogs));
       if (result.accepted()) {
- view.getResponders().forEach(responder -> comparedGenerations.add(responder.report().generation()));
- accepted =
+        view.getResponders()
+            .forEach(responder -> comparedGenerations.add(responder.report().generation()));
+        accepted =
             new AcceptedRequest(
                 recipient.getEpoch() + (recipient.report().forcing() ? 0 : 1),
                 "Group %s serves a new history, %s."

@@ -1,18 +1,17 @@
 package io.rejoindb.admin.slots;
 
-import io.rejoindb.admin.status.ReplacedLogs;
-import io.rejoindb.admin.AdminException;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
 import io.rejoindb.admin.Poller;
 import io.rejoindb.admin.protocol.SlotUsageReport;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.status.ReplacedLogs;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupBatch;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The ownership that the groups' leaders reported in one round of status requests. */
 public final class OwnershipSurvey {
@@ -216,7 +216,12 @@ public final class OwnershipSurvey {
     for (GroupView view : views.values()) {
       List<GroupView.Responder> holders = ReplacedLogs.listHolders(view);
       if (!holders.stream().allMatch(isGivenUp)) {
-        throw new AdminException("group %s was not confirmed. %s %s".formatted(view.group(), ReplacedLogs.describeHolders(holders), ReplacedLogs.createAdvice(view, holders)));
+        throw new AdminException(
+            "group %s was not confirmed. %s %s"
+                .formatted(
+                    view.group(),
+                    ReplacedLogs.describeHolders(holders),
+                    ReplacedLogs.createAdvice(view, holders)));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.rejoindb.admin.slots;
 
-import java.util.function.Predicate;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.Parallel;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,15 +40,16 @@ import org.jspecify.annotations.Nullable;
 public final class SlotAssigner {
   private final AdminClient client;
   private final Poller poller;
- private final Predicate<GroupView.Responder> isGivenUp;
+  private final Predicate<GroupView.Responder> isGivenUp;
   private final Map<GroupId, Observation> leaders = new ConcurrentHashMap<>();
 
   /** A group's report, or else why there is none. */
   private record Answer(
       GroupId group, BallotRequest request, @Nullable GroupReport report, String failure) {}
 
-  private SlotAssigner(AdminClient client, Poller poller, Predicate<GroupView.Responder> isGivenUp) {
- this.isGivenUp = isGivenUp;
+  private SlotAssigner(
+      AdminClient client, Poller poller, Predicate<GroupView.Responder> isGivenUp) {
+    this.isGivenUp = isGivenUp;
     this.client = client;
     this.poller = poller;
   }
@@ -68,11 +69,14 @@ public final class SlotAssigner {
       List<GroupId> groupsToRemove,
       Set<GroupId> discardingGroups,
       Poller poller) {
-    return new SlotAssigner(client, poller, _ -> false).repeatBallot(groupsToRemove, discardingGroups);
+    return new SlotAssigner(client, poller, _ -> false)
+        .repeatBallot(groupsToRemove, discardingGroups);
   }
 
-  private AssignmentReport repeatBallot(List<GroupId> groupsToRemove, Set<GroupId> discardingGroups) {
- while (true) { switch (runBallot(createGoal(groupsToRemove, discardingGroups))) {
+  private AssignmentReport repeatBallot(
+      List<GroupId> groupsToRemove, Set<GroupId> discardingGroups) {
+    while (true) {
+      switch (runBallot(createGoal(groupsToRemove, discardingGroups))) {
         case BallotCoordinator.Outcome.Assigned assigned -> {
           return AssignmentReport.create(assigned);
         }
@@ -91,7 +95,11 @@ public final class SlotAssigner {
    *
    * @param isGivenUp whether the operator has accepted the loss of a member's replaced log
    */
-  public static AssignmentReport confirmRecoveredGroups(AdminClient client, String recoveryText, Predicate<GroupView.Responder> isGivenUp, Poller poller) {
+  public static AssignmentReport confirmRecoveredGroups(
+      AdminClient client,
+      String recoveryText,
+      Predicate<GroupView.Responder> isGivenUp,
+      Poller poller) {
     try {
       ClusterLayout layout = client.getConfig().getLayout();
       OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, layout.getGroups());
@@ -165,7 +173,8 @@ public final class SlotAssigner {
       if (coordinator.getPhase() == BallotCoordinator.Phase.LOCK) {
         // Before the first ballot only gossip names a group that the files lack. Each group now has
         // a leader to ask.
-        OwnershipSurvey survey = OwnershipSurvey.surveyGroups(client, coordinator.getRequests().keySet());
+        OwnershipSurvey survey =
+            OwnershipSurvey.surveyGroups(client, coordinator.getRequests().keySet());
         survey.checkLayoutIsCurrent(client);
         survey.refuseReplacedLogs(isGivenUp);
       }

@@ -208,16 +208,18 @@ public final class GroupAnalysis {
   private Explanation explainUnconfirmedSlots() {
     List<GroupView.Responder> holders = ReplacedLogs.listHolders(view);
     if (!holders.isEmpty()) {
-      return new Explanation(ReplacedLogs.describeHolders(holders), ReplacedLogs.createAdvice(view, holders));
+      return new Explanation(
+          ReplacedLogs.describeHolders(holders), ReplacedLogs.createAdvice(view, holders));
     }
     GroupFormat format = findFormat();
     return new Explanation(
         "It was recovered, or another group may own its slots too, and holds all requests until a ballot has assigned its slots.",
-        ReplacedLogs.RESTORE_ADVICE + ". Otherwise, every group needs a leader; rebuild one that is gone for good with force-recover. Then run%s: rejoindb assign-slots --config CONFIG"
-            .formatted(
-                format != null && format.isAtLeast(GroupFormat.V6)
-                    ? ""
-                    : " finalize-upgrade, and"));
+        ReplacedLogs.RESTORE_ADVICE
+            + ". Otherwise, every group needs a leader; rebuild one that is gone for good with force-recover. Then run%s: rejoindb assign-slots --config CONFIG"
+                .formatted(
+                    format != null && format.isAtLeast(GroupFormat.V6)
+                        ? ""
+                        : " finalize-upgrade, and"));
   }
 
   private static Explanation explainSpareVoters(int spareCount) {
@@ -237,8 +239,11 @@ public final class GroupAnalysis {
         ? explanation
         : new Explanation(
             explanation.reason() + " " + String.join(" ", wrongClocks),
-            (explanation.advice() + " Synchronize the machines' clocks. No restart is needed."
-   + (wrongClocks.size() > view.layout().groupSize() / 2 ? " A majority has stepped, so requests that depend on the time are refused. If the new time is right, they resume after ten times the step, or once all the group's replicas have been stopped together and started again." : ""))
+            (explanation.advice()
+                    + " Synchronize the machines' clocks. No restart is needed."
+                    + (wrongClocks.size() > view.layout().groupSize() / 2
+                        ? " A majority has stepped, so requests that depend on the time are refused. If the new time is right, they resume after ten times the step, or once all the group's replicas have been stopped together and started again."
+                        : ""))
                 .strip());
   }
 
@@ -350,7 +355,8 @@ public final class GroupAnalysis {
                   + HistoryText.describeHistories(responders)
                   + ".",
               "Keep the history that served last. An interrupted force-recover leaves one of a higher epoch that never served."
-                  + " Restart the holders of the others on empty volumes, and keep their present ones. " + ReplacedLogs.RESTORE_ADVICE);
+                  + " Restart the holders of the others on empty volumes, and keep their present ones. "
+                  + ReplacedLogs.RESTORE_ADVICE);
       case YIELDING, IN_PROGRESS ->
           new Explanation(
               "It is electing a leader or recovering: " + obstacle.detail() + ".",

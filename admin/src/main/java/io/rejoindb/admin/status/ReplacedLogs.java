@@ -1,12 +1,15 @@
 package io.rejoindb.admin.status;
 
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Report;
-import io.rejoindb.consensus.model.History;
-import java.util.stream.Collectors;
 import java.util.List;
-/** The logs that members have kept, because no ballot has confirmed the history that replaces them. */
+import java.util.stream.Collectors;
+
+/**
+ * The logs that members have kept, because no ballot has confirmed the history that replaces them.
+ */
 public final class ReplacedLogs {
   /** Names the command that undoes the replacement of a member's data. */
   static final String RESTORE_ADVICE =
@@ -39,8 +42,14 @@ public final class ReplacedLogs {
   }
 
   public static String createAdvice(GroupView view, List<GroupView.Responder> holders) {
-    String command = "rejoindb force-recover --config CONFIG --group %s --accept-data-loss".formatted(view.group());
+    String command =
+        "rejoindb force-recover --config CONFIG --group %s --accept-data-loss"
+            .formatted(view.group());
     return "To continue from those logs, stop the other members, start each on its original volume or else an empty one, and run status again. To give them up: %s%s"
-        .formatted(command, holders.stream().map(holder -> " --lost-member " + holder.name()).collect(Collectors.joining()));
+        .formatted(
+            command,
+            holders.stream()
+                .map(holder -> " --lost-member " + holder.name())
+                .collect(Collectors.joining()));
   }
 }

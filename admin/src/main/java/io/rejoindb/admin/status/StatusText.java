@@ -268,7 +268,7 @@ public final class StatusText {
             .collect(Collectors.joining(" "));
     return "\nWaiting for members: "
         + formatCount(waiting.size(), "group")
-        + ". Start those members on their own volumes. Only if their volumes are gone for good:\n"
+        + ". Look for those members' own volumes first, and start them on those: an unmounted disk looks empty. Only if their volumes are gone for good:\n"
         + "  rejoindb declare-lost --config CONFIG "
         + names
         + "\n";

@@ -1,6 +1,5 @@
 package io.rejoindb.admin.slots;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -421,10 +421,13 @@ class SlotOperationsTest {
   @Test
   void confirmsNoHistoryBesideALogThatItWouldReplace() {
     FakeProcess target = cluster.getProcess("orders-1-0");
- target.history = target.history.advanceToEpoch(1, new Random(1));
-    target.slots = new SlotsReport(TARGET, true, target.slots.ownership().withNeedsConfirmation(true), List.of());
+    target.history = target.history.advanceToEpoch(1, new Random(1));
+    target.slots =
+        new SlotsReport(
+            TARGET, true, target.slots.ownership().withNeedsConfirmation(true), List.of());
 
-    assertThat(cluster.client.getStatus().groups().get(1).advice()).contains("--lost-member orders-1-");
+    assertThat(cluster.client.getStatus().groups().get(1).advice())
+        .contains("--lost-member orders-1-");
     assertThatThrownBy(() -> SlotAssigner.assignSlots(cluster.client, createPoller()))
         .hasMessageContaining("group 1 was not confirmed");
     assertThat(source.slots.ownership().canMoveSlots()).isTrue();
@@ -433,7 +436,8 @@ class SlotOperationsTest {
     assertThat(target.slots.ownership().needsConfirmation()).isFalse();
   }
 
-  @Test void locksNoGroupWhileOneHasNoLeader() {
+  @Test
+  void locksNoGroupWhileOneHasNoLeader() {
     cluster.setLeader(TARGET, null);
 
     assertThatThrownBy(

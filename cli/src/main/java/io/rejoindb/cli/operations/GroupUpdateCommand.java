@@ -49,7 +49,8 @@ public abstract class GroupUpdateCommand implements Callable<Integer> {
       String text = "Every group has format " + GroupFormat.LATEST + ".";
       // A group that was recovered during the upgrade waits for this format.
       AssignmentReport slots =
-          SlotAssigner.confirmRecoveredGroups(client, text, _ -> false, report.createPoller(timeout));
+          SlotAssigner.confirmRecoveredGroups(
+              client, text, _ -> false, report.createPoller(timeout));
       report.printReport(
           new ActiveFormat(GroupFormat.LATEST),
           slots.changes().isEmpty() ? text : text + "\n" + slots.toText());

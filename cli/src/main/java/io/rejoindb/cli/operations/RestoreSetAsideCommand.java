@@ -1,29 +1,24 @@
 package io.rejoindb.cli.operations;
 
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.storage.identity.VolumeRefusedException;
-import io.rejoindb.storage.ReplacedData;
-import java.util.stream.Collectors;
-import java.util.SortedMap;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
-import java.util.concurrent.Callable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.file.NoSuchFileException;
-import java.io.IOException;
-import io.rejoindb.store.rocks.RocksStoreFactory;
-import io.rejoindb.storage.log.LogRange;
-import io.rejoindb.storage.VolumeReport;
-import io.rejoindb.storage.VolumeInspector;
-import io.rejoindb.storage.StorageOptions;
-import io.rejoindb.platform.disk.VolumeLockedException;
-import io.rejoindb.platform.disk.LocalDisk;
-import io.rejoindb.consensus.model.History;
-import io.rejoindb.consensus.model.DurableState;
-import io.rejoindb.cli.options.ReportOptions;
 import io.rejoindb.admin.AdminException;
+import io.rejoindb.cli.options.ReportOptions;
+import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.platform.disk.VolumeLockedException;
+import io.rejoindb.storage.ReplacedData;
+import io.rejoindb.storage.StorageOptions;
+import io.rejoindb.storage.identity.VolumeRefusedException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** {@code rejoindb restore-set-aside}. */
 @Command(
     name = "restore-set-aside",
@@ -35,10 +30,17 @@ import io.rejoindb.admin.AdminException;
 public final class RestoreSetAsideCommand implements Callable<Integer> {
   @Mixin ReportOptions report;
 
-  @Option(names = "--volume", required = true, paramLabel = "DIRECTORY", description = "The volume of a replica.")
+  @Option(
+      names = "--volume",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The volume of a replica.")
   Path volume;
 
-  @Option(names = "--name", paramLabel = "NAME", description = "The set-aside-N directory, if the volume has several.")
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The set-aside-N directory, if the volume has several.")
   @Nullable String name;
 
   /** The result of the command. */
@@ -49,7 +51,9 @@ public final class RestoreSetAsideCommand implements Callable<Integer> {
     try (LocalDisk disk = LocalDisk.lock(volume)) {
       String chosen = name != null ? name : findOnlyDirectory(disk);
       ReplacedData.restoreDirectory(disk, chosen, StorageOptions.DEFAULT);
-      report.printReport(new Result(chosen), "Restored %s. Start the group's members, and run status.".formatted(chosen));
+      report.printReport(
+          new Result(chosen),
+          "Restored %s. Start the group's members, and run status.".formatted(chosen));
       return 0;
     } catch (VolumeLockedException | VolumeRefusedException | NoSuchFileException unavailable) {
       throw new AdminException(String.valueOf(unavailable.getMessage()), unavailable);
@@ -65,7 +69,9 @@ public final class RestoreSetAsideCommand implements Callable<Integer> {
         states.isEmpty()
             ? volume + " has no data of a replaced history"
             : states.entrySet().stream()
-                .map(entry -> "%s (%s)".formatted(entry.getKey(), InspectCommand.formatState(entry.getValue())))
+                .map(entry ->
+                    "%s (%s)"
+                        .formatted(entry.getKey(), InspectCommand.formatState(entry.getValue())))
                 .collect(Collectors.joining("; ", "pass --name with one of: ", "")));
   }
 }

@@ -8,8 +8,8 @@ public final class FollowerClock {
   private @Nullable OffsetRange offsets;
   private long latestProbeMicros;
   private @Nullable Long skewMicros;
- private @Nullable Long steadyOffsetMicros;
- private Message.ClockSample latestSample = Message.ClockSample.NONE;
+  private @Nullable Long steadyOffsetMicros;
+  private Message.ClockSample latestSample = Message.ClockSample.NONE;
 
   public Message.ClockProbe createProbe(LocalClock clock) {
     return new Message.ClockProbe(clock.getUptimeMicros(), skewMicros, steadyOffsetMicros);
@@ -30,7 +30,7 @@ public final class FollowerClock {
     OffsetRange previous = offsets;
     offsets = previous == null ? measured : previous.refine(measured);
     latestProbeMicros = sample.probeUptimeMicros();
- latestSample = sample;
+    latestSample = sample;
     return !offsets.equals(previous);
   }
 
@@ -58,7 +58,8 @@ public final class FollowerClock {
   public void setSteadyClock(long agreedOffsetMicros) {
     Long monotonicMicros = latestSample.monotonicMicros();
     if (offsets != null && monotonicMicros != null) {
-      steadyOffsetMicros = latestSample.wallMicros() - offsets.getDistanceFrom(agreedOffsetMicros) - monotonicMicros;
+      steadyOffsetMicros =
+          latestSample.wallMicros() - offsets.getDistanceFrom(agreedOffsetMicros) - monotonicMicros;
     }
   }
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A data member's own clocks, as of the start of the pass. An <em>offset</em> is a wall-clock time
- * minus this member's uptime, and so is constant for a clock that runs evenly. The <em>steady clock</em>
- * is the monotonic one, set to the last agreed time.
+ * minus this member's uptime, and so is constant for a clock that runs evenly. The <em>steady
+ * clock</em> is the monotonic one, set to the last agreed time.
  */
 public final class LocalClock {
   private final ReplicaListener listener;
@@ -53,8 +53,8 @@ public final class LocalClock {
       uptimeNanos += elapsedNanos;
     }
     runNanos = hasRun ? runNanos + elapsedNanos : 0;
- hasRun = true;
- monotonicNanos = nowNanos;
+    hasRun = true;
+    monotonicNanos = nowNanos;
     wallMicros = nowWallMicros;
   }
 
@@ -62,15 +62,19 @@ public final class LocalClock {
   public void recordProbe(Message.@Nullable ClockProbe probe) {
     latestProbe = probe;
     if (probe != null && probe.skewMicros() != null) {
-      setSkewMicros(probe.skewMicros()); }
-    if (probe != null && probe.steadyOffsetMicros() != null) { steadyOffsetMicros = probe.steadyOffsetMicros(); }
+      setSkewMicros(probe.skewMicros());
+    }
+    if (probe != null && probe.steadyOffsetMicros() != null) {
+      steadyOffsetMicros = probe.steadyOffsetMicros();
+    }
   }
 
   /** Returns the answer to the latest probe, if the leader has sent one. */
   public Message.ClockSample createSample() {
     return latestProbe == null
         ? Message.ClockSample.NONE
-        : new Message.ClockSample(latestProbe.uptimeMicros(), wallMicros, toMicros(runNanos), steadyOffsetMicros);
+        : new Message.ClockSample(
+            latestProbe.uptimeMicros(), wallMicros, toMicros(runNanos), steadyOffsetMicros);
   }
 
   /** Returns how far the wall clock was ahead of the group's median when last measured. */

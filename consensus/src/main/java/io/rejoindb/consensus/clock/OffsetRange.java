@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.clock;
 
 import io.rejoindb.consensus.model.AgreedTime;
+
 /** Inclusive bounds on the offset of a wall clock from the leader's uptime. */
 public record OffsetRange(long minMicros, long maxMicros) {
   /** Narrows this range by a later one. If they are disjoint, the clock has moved. */
@@ -22,7 +23,8 @@ public record OffsetRange(long minMicros, long maxMicros) {
   }
 
   OffsetRange extendTo(OffsetRange other) {
-    return new OffsetRange(Math.min(minMicros, other.minMicros), Math.max(maxMicros, other.maxMicros));
+    return new OffsetRange(
+        Math.min(minMicros, other.minMicros), Math.max(maxMicros, other.maxMicros));
   }
 
   /** Returns the gap between the two ranges, or 0 if they overlap. */

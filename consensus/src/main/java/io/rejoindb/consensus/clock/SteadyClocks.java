@@ -1,9 +1,10 @@
 package io.rejoindb.consensus.clock;
 
 import io.rejoindb.consensus.model.AgreedTime;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The steady clocks of the live data voters, which show a step of the wall clocks. A suspended
  * machine's steady clock falls behind, so only a time that all of them contradict is a step.
@@ -37,11 +38,13 @@ public final class SteadyClocks {
         return null;
       }
       possible = possible.extendTo(range);
-      
+
       if (latest == null || range.minMicros() > latest.minMicros()) {
         latest = range;
       }
     }
-    return latest == null ? null : new Step(possible, latest.minMicros(), latest.getGapTo(wallOffsets));
+    return latest == null
+        ? null
+        : new Step(possible, latest.minMicros(), latest.getGapTo(wallOffsets));
   }
 }

@@ -1,8 +1,8 @@
 package io.rejoindb.consensus.codec;
 
-import org.jspecify.annotations.Nullable;
 import io.rejoindb.consensus.message.Message.ClockProbe;
 import io.rejoindb.consensus.message.Message.ClockSample;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the clock fields of appends and their responses. */
 final class ClockCodec {
@@ -11,7 +11,7 @@ final class ClockCodec {
   static void writeProbe(Encoder out, ClockProbe probe) {
     out.writeLong(probe.uptimeMicros());
     out.writeNullable(probe.skewMicros(), Encoder::writeLong);
- writeSteadyField(out, probe.steadyOffsetMicros());
+    writeSteadyField(out, probe.steadyOffsetMicros());
   }
 
   static ClockProbe readProbe(Decoder in) {
@@ -21,8 +21,8 @@ final class ClockCodec {
   static void writeSample(Encoder out, ClockSample sample) {
     out.writeLong(sample.probeUptimeMicros());
     out.writeLong(sample.wallMicros());
- writeSteadyField(out, sample.monotonicMicros());
- writeSteadyField(out, sample.steadyOffsetMicros());
+    writeSteadyField(out, sample.monotonicMicros());
+    writeSteadyField(out, sample.steadyOffsetMicros());
   }
 
   static ClockSample readSample(Decoder in) {

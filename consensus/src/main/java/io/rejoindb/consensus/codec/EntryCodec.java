@@ -6,8 +6,10 @@ import static io.rejoindb.consensus.codec.ValueCodec.writeName;
 import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
 
 import io.rejoindb.consensus.model.DataEntry;
+import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Role;
@@ -74,19 +76,33 @@ public final class EntryCodec {
     out.writeEnum(seat.kind());
     out.writeEnum(seat.role());
     out.writeNullable(seat.generation(), ValueCodec::writeGeneration);
-    out.writeBoolean(seat.vacant());
+    out.writeEnum(
+        seat.suspended() ? Occupancy.SUSPENDED : seat.vacant() ? Occupancy.VACANT : Occupancy.HELD);
     out.writeNullable(seat.lastVoterGeneration(), ValueCodec::writeGenerationId);
     out.writeNullable(seat.address(), ValueCodec::writeAddress);
   }
 
   static Seat readSeat(Decoder in) {
+    MemberName name = readName(in);
+    MemberKind kind = in.readEnum(MemberKind.values());
+    Role role = in.readEnum(Role.values());
+    Generation generation = in.readNullable(ValueCodec::readGeneration);
+    Occupancy occupancy = in.readEnum(Occupancy.values());
     return new Seat(
-        readName(in),
-        in.readEnum(MemberKind.values()),
-        in.readEnum(Role.values()),
-        in.readNullable(ValueCodec::readGeneration),
-        in.readBoolean(),
+        name,
+        kind,
+        role,
+        generation,
+        occupancy == Occupancy.VACANT,
         in.readNullable(ValueCodec::readGenerationId),
-        in.readNullable(ValueCodec::readAddress));
+        in.readNullable(ValueCodec::readAddress),
+        occupancy == Occupancy.SUSPENDED);
+  }
+
+  /** Before group format 7, this byte was a boolean for a vacant seat. */
+  private enum Occupancy {
+    HELD,
+    VACANT,
+    SUSPENDED
   }
 }

@@ -1,7 +1,5 @@
 package io.rejoindb.consensus.codec;
 
-import io.rejoindb.consensus.message.Message.TailResponse;
-import io.rejoindb.consensus.message.Message.TailRequest;
 import static io.rejoindb.consensus.codec.EntryCodec.readEntries;
 import static io.rejoindb.consensus.codec.EntryCodec.readMembershipEntry;
 import static io.rejoindb.consensus.codec.EntryCodec.writeEntries;
@@ -36,6 +34,8 @@ import io.rejoindb.consensus.message.Message.Probe;
 import io.rejoindb.consensus.message.Message.Promise;
 import io.rejoindb.consensus.message.Message.SnapshotOffer;
 import io.rejoindb.consensus.message.Message.Supersession;
+import io.rejoindb.consensus.message.Message.TailRequest;
+import io.rejoindb.consensus.message.Message.TailResponse;
 import io.rejoindb.consensus.message.Message.TimeoutNow;
 import io.rejoindb.consensus.message.Message.VoteRequest;
 import io.rejoindb.consensus.message.Message.VoteResponse;
@@ -66,7 +66,10 @@ public final class MessageCodec {
     LOG_REQUEST,
     LOG_RESPONSE,
     LOG_OFFER,
-    DISMISSAL, TAIL_REQUEST, TAIL_RESPONSE }
+    DISMISSAL,
+    TAIL_REQUEST,
+    TAIL_RESPONSE
+  }
 
   private static final Type[] TYPES = Type.values();
 
@@ -93,7 +96,7 @@ public final class MessageCodec {
           LogResponse _ ->
           PeerProtocol.V3;
       case LogOffer _, Dismissal _ -> PeerProtocol.V4;
- case TailRequest _, TailResponse _ -> PeerProtocol.V5;
+      case TailRequest _, TailResponse _ -> PeerProtocol.V5;
     };
   }
 
@@ -296,7 +299,9 @@ public final class MessageCodec {
       case LOG_REQUEST -> new LogRequest(readPosition(in), in.readInt());
       case LOG_RESPONSE -> new LogResponse(readPosition(in), readEntries(in));
       case TAIL_REQUEST -> new TailRequest(readPosition(in));
-      case TAIL_RESPONSE -> new TailResponse(readPosition(in), readPosition(in), readEntries(in), StateCodec.readPrefix(in));
+      case TAIL_RESPONSE ->
+          new TailResponse(
+              readPosition(in), readPosition(in), readEntries(in), StateCodec.readPrefix(in));
       case PONG -> new Pong(in.readLong());
     };
   }

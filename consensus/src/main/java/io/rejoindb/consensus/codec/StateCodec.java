@@ -139,8 +139,11 @@ public final class StateCodec {
       out.writeNullable(report.committedPrefix(), StateCodec::writePrefix);
       out.writeNullable(report.divergence(), StateCodec::writeDivergence);
       writePosition(out, report.joinPosition());
-      out.writeInt(report.format().number()); }
-    if (out.hasFieldsOf(PeerProtocol.V5)) { out.writeBoolean(report.unconfirmed()); }
+      out.writeInt(report.format().number());
+    }
+    if (out.hasFieldsOf(PeerProtocol.V5)) {
+      out.writeBoolean(report.unconfirmed());
+    }
   }
 
   public static Report readReport(Decoder in) {
@@ -170,7 +173,8 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readPrefix) : null,
         in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readDivergence) : null,
         in.hasFieldsOf(PeerProtocol.V4) ? readPosition(in) : LogPosition.ZERO,
-        in.hasFieldsOf(PeerProtocol.V4) ? new GroupFormat(in.readInt()) : GroupFormat.INITIAL, in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean());
+        in.hasFieldsOf(PeerProtocol.V4) ? new GroupFormat(in.readInt()) : GroupFormat.INITIAL,
+        in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean());
   }
 
   static void writePrefix(Encoder out, LogPrefix prefix) {

@@ -1,21 +1,20 @@
 package io.rejoindb.consensus.leader;
 
-import io.rejoindb.consensus.status.ReplicaEvent;
-import io.rejoindb.consensus.state.EventEmitter;
-import io.rejoindb.consensus.clock.SteadyClocks;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.clock.OffsetRange;
+import io.rejoindb.consensus.clock.SteadyClocks;
 import io.rejoindb.consensus.clock.VoterClocks;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.ClockReadings;
-import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
+import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +32,18 @@ public final class ClockQuorum {
   private final ProgressTable followers;
   private long continuousSinceMicros;
   private long nextUpdateMicros;
- private @Nullable Long stepStartMicros;
+  private @Nullable Long stepStartMicros;
 
   /** Kept while too few voters answer: a leader without a quorum soon stops serving. */
   private @Nullable OffsetRange agreedOffsets;
 
   public ClockQuorum(
-      Timers timers, EventEmitter events, ReplicaListener listener, LocalClock clock, ProgressTable followers) {
- this.events = events;
+      Timers timers,
+      EventEmitter events,
+      ReplicaListener listener,
+      LocalClock clock,
+      ProgressTable followers) {
+    this.events = events;
     this.listener = listener;
     this.timing = timers.getTiming();
     this.clock = clock;
@@ -77,7 +80,8 @@ public final class ClockQuorum {
 
   private void updateAgreement() {
     nextUpdateMicros = clock.getUptimeMicros() + ClockReadings.toMicros(timing.heartbeatInterval());
-    VoterClocks voters = new VoterClocks(Quorum.getDataMajority(followers.getMembership()), clock.getOffsetMicros());
+    VoterClocks voters =
+        new VoterClocks(Quorum.getDataMajority(followers.getMembership()), clock.getOffsetMicros());
     SteadyClocks steadyClocks = new SteadyClocks();
     collectClocks(voters, steadyClocks);
     OffsetRange offsets = voters.findAgreedOffsets();
@@ -91,17 +95,20 @@ public final class ClockQuorum {
         holdStep(step);
       }
     }
-    listener.onClockAgreementChanged(agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
+    listener.onClockAgreementChanged(
+        agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
   }
 
   private boolean hasLasted(SteadyClocks.Step step) {
-    return stepStartMicros != null && (clock.getUptimeMicros() - stepStartMicros) / STEP_HOLD_FACTOR >= step.sizeMicros();
+    return stepStartMicros != null
+        && (clock.getUptimeMicros() - stepStartMicros) / STEP_HOLD_FACTOR >= step.sizeMicros();
   }
 
   private void followWallClocks(OffsetRange offsets, long medianOffset) {
     if (stepStartMicros != null) {
       stepStartMicros = null;
-      events.emitEvent(ReplicaEvent.Kind.CLOCK_STEP_ENDED, "the group follows its wall clocks again");
+      events.emitEvent(
+          ReplicaEvent.Kind.CLOCK_STEP_ENDED, "the group follows its wall clocks again");
     }
     agreedOffsets = offsets;
     updateSkews(medianOffset);
@@ -110,7 +117,10 @@ public final class ClockQuorum {
     }
   }
 
-  /** Requests that depend on which of the two times is correct are refused, and nothing expires early. */
+  /**
+   * Requests that depend on which of the two times is correct are refused, and nothing expires
+   * early.
+   */
   private void holdStep(SteadyClocks.Step step) {
     if (stepStartMicros == null) {
       stepStartMicros = clock.getUptimeMicros();
@@ -144,7 +154,10 @@ public final class ClockQuorum {
   private void collectClocks(VoterClocks voters, SteadyClocks steadyClocks) {
     steadyClocks.addVoter(clock.findSteadyOffsets());
     for (Seat seat : followers.getMembership().seats()) {
-      if (seat.isVoter() && !seat.isWitness() && !followers.isSelf(seat) && followers.isAlive(seat)) {
+      if (seat.isVoter()
+          && !seat.isWitness()
+          && !followers.isSelf(seat)
+          && followers.isAlive(seat)) {
         Progress holder = followers.findHolder(seat);
         voters.addVoter(holder == null ? null : holder.getClock().findOffsets());
         steadyClocks.addVoter(holder == null ? null : holder.getClock().findSteadyOffsets());

@@ -99,7 +99,9 @@ public final class ReplicatedLog implements LogView {
 
   /** Returns the prefix that covers the whole log of {@code summary}. */
   public static LogPrefix computePrefix(LogSummary summary) {
-    return new LogPrefix(summary.lastPosition(), new LineageIndex(summary, new TermIndex(summary)).getLineage(summary.lastIndex()));
+    return new LogPrefix(
+        summary.lastPosition(),
+        new LineageIndex(summary, new TermIndex(summary)).getLineage(summary.lastIndex()));
   }
 
   /** Returns the prefix up to {@code index}, which is at least the commit index. */

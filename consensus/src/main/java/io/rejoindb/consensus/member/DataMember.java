@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.member;
 
-import io.rejoindb.consensus.replication.TailFetcher;
 import io.rejoindb.consensus.bootstrap.PlanActivation;
 import io.rejoindb.consensus.clock.LocalClock;
 import io.rejoindb.consensus.election.Campaign;
@@ -41,6 +40,7 @@ import io.rejoindb.consensus.replication.LogCopier;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.replication.Replicator;
 import io.rejoindb.consensus.replication.SpareVoter;
+import io.rejoindb.consensus.replication.TailFetcher;
 import io.rejoindb.consensus.replication.WitnessReplicator;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
@@ -70,7 +70,7 @@ public final class DataMember implements MemberBehavior {
   private final AdmissionState admissionState;
   private final Follower follower;
   private final LogCopier logCopier;
- private final TailFetcher tailFetcher;
+  private final TailFetcher tailFetcher;
   private final ImageFetcher imageFetcher;
   private final Campaign campaign;
   private final PeerProber prober;
@@ -120,14 +120,19 @@ public final class DataMember implements MemberBehavior {
             clock,
             new LeaderLink(state, timers, shared.messenger(), log, clock::createSample));
     logCopier = new LogCopier(state, timers, shared.messenger(), log, follower);
-    tailFetcher = new TailFetcher(state, timers, shared.leaderContact(), shared.messenger(), shared.events(), log);
- imageFetcher = new ImageFetcher(
+    tailFetcher =
+        new TailFetcher(
+            state, timers, shared.leaderContact(), shared.messenger(), shared.events(), log);
+    imageFetcher =
+        new ImageFetcher(
             state,
             timers,
             shared.leaderContact(),
             shared.events(),
             shared.ports().storage(),
-            log, applier, tailFetcher);
+            log,
+            applier,
+            tailFetcher);
     campaign =
         new Campaign(
             state,
@@ -220,7 +225,7 @@ public final class DataMember implements MemberBehavior {
       case Message.Pong pong -> prober.onPong(sender, pong);
       case Message.LogRequest request -> peerLogs.onRequest(sender, request);
       case Message.TailResponse response -> tailFetcher.onResponse(sender, response);
- case Message.LogOffer offer -> logCopier.onOffer(sender, envelope.term(), offer);
+      case Message.LogOffer offer -> logCopier.onOffer(sender, envelope.term(), offer);
       case Message.LogResponse response -> {
         peerLogs.onResponse(sender, response);
         logCopier.onResponse(sender, envelope.term(), response);

@@ -1,6 +1,5 @@
 package io.rejoindb.consensus.member;
 
-import io.rejoindb.consensus.replication.TailServer;
 import io.rejoindb.consensus.election.Ballot;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.log.ReplicatedLog;
@@ -21,6 +20,7 @@ import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.rejoin.Fencing;
 import io.rejoindb.consensus.rejoin.ShutdownBarrier;
 import io.rejoindb.consensus.rejoin.StallBarrier;
+import io.rejoindb.consensus.replication.TailServer;
 import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timers;
@@ -42,9 +42,9 @@ public final class Member {
   public final @Nullable DataMember data;
 
   /** Null for a witness. */
- public final @Nullable TailServer tailServer;
+  public final @Nullable TailServer tailServer;
 
- final AdmissionState admissionState;
+  final AdmissionState admissionState;
   final MemberBehavior behavior;
   final Participant participant;
   final Fencing fencing;
@@ -70,8 +70,11 @@ public final class Member {
         identity.kind() == MemberKind.WITNESS
             ? new WitnessLog(state)
             : new ReplicatedLog(state, timers, shared.events(), shared.ports().storage(), summary);
-    tailServer = log instanceof ReplicatedLog entries ? new TailServer(state, shared.messenger(), entries) : null;
- admissionState = new AdmissionState(state, shared.events(), log);
+    tailServer =
+        log instanceof ReplicatedLog entries
+            ? new TailServer(state, shared.messenger(), entries)
+            : null;
+    admissionState = new AdmissionState(state, shared.events(), log);
     announcer =
         new Announcer(
             state,

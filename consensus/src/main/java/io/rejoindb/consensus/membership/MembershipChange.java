@@ -60,7 +60,8 @@ final class MembershipChange {
   void addStep(Seat seat, Seat next, ReplicaEvent.Kind kind, String detail) {
     checkInvariant(
         movedMembers.add(seat.name())
-            && Math.abs(seat.role().ordinal() - next.role().ordinal()) <= 1,
+            && Math.abs(seat.role().ordinal() - next.role().ordinal()) <= 1
+            && (seat.role() == next.role() || !(seat.suspended() || next.suspended())),
         "a member moves one step in an entry",
         next);
     membership = membership.replaceSeat(seat.name(), next);

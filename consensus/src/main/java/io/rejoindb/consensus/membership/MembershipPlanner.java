@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.membership;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -22,8 +23,10 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.RequestResult;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides the leader's next membership entry: promotions first, then admissions and removals. */
@@ -38,6 +41,9 @@ public final class MembershipPlanner {
   /** The command repeats its request while it runs, each time after a check that it is safe. */
   private static final long REPLACEMENT_TIMEOUT = Duration.ofSeconds(5).toNanos();
 
+  /** With fewer data voters, two recoveries need not share a process that has not restarted. */
+  private static final int MIN_SUSPENSION_VOTER_COUNT = 3;
+
   private final ReplicaState state;
   private final Timers timers;
   private final PeerTable peers;
@@ -49,6 +55,12 @@ public final class MembershipPlanner {
   private final ReplacedVolumes replacedVolumes;
   private final Admission admission;
   private final SyncProbe syncProbe;
+
+  /**
+   * The silent members that this term's recovery went without. More restarts tend to follow one.
+   */
+  private final Set<MemberName> skippedMembers = new HashSet<>();
+
   private final Map<MemberName, Long> lastResponsiveTimes = new HashMap<>();
   private final Map<MemberName, MemberName> replacements = new HashMap<>();
   private final Map<MemberName, Long> replacementRequestTimes = new HashMap<>();
@@ -81,6 +93,13 @@ public final class MembershipPlanner {
     this.admission =
         new Admission(timers, peers, followers, replacedVolumes, ensureSyncedAtObservers);
     this.syncProbe = new SyncProbe(timers, log, followers);
+    MembershipEntry latest = log.findLatestMembership();
+    if (latest != null && latest.index().equals(log.getLastIndex())) {
+      latest.membership().seats().stream()
+          .filter(Seat::suspended)
+          .map(Seat::name)
+          .forEach(skippedMembers::add);
+    }
     this.removalDelayTimer =
         timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());
   }
@@ -99,7 +118,13 @@ public final class MembershipPlanner {
       if (followers.isResponsive(seat) || !lastResponsiveTimes.containsKey(seat.name())) {
         lastResponsiveTimes.put(seat.name(), timers.now());
       }
-      if (isPromotable(seat)) {
+      if (followers.isResponsive(seat)) {
+        skippedMembers.remove(seat.name());
+      }
+      if (seat.suspended() && isPromotable(seat)) {
+        change.addStep(
+            seat, seat.withRole(Role.LEARNER), ReplicaEvent.Kind.SUSPENSION_ENDED, "caught up");
+      } else if (isPromotable(seat)) {
         change.addStep(seat, seat.withRole(Role.VOTER), ReplicaEvent.Kind.PROMOTED, "caught up");
       }
     }
@@ -190,16 +215,34 @@ public final class MembershipPlanner {
 
   private void planRemovalOfUnresponsive(MembershipChange change, Seat seat) {
     long silentTime = timers.now() - lastResponsiveTimes.getOrDefault(seat.name(), 0L);
-    if (silentTime >= getAbsenceTimeout(seat)) {
-      demoteSeat(
-          change, seat, 0, "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s");
-    } else if (declarations.getAll().stream()
-        .anyMatch(declaration -> declaration.appliesTo(seat))) {
+    String silence = "unresponsive for " + Duration.ofNanos(silentTime).toSeconds() + " s";
+    boolean isDeclaredLost =
+        declarations.getAll().stream().anyMatch(declaration -> declaration.appliesTo(seat));
+    if (skippedMembers.contains(seat.name())) {
+      demoteSeat(change, seat, 0, "a recovery went without it");
+    } else if (silentTime >= getAbsenceTimeout(seat)) {
+      if (isDeclaredLost || silentTime >= timing.absenceTimeout() || !isSuspendable(seat)) {
+        demoteSeat(change, seat, 0, silence);
+      } else if (!seat.suspended()) {
+        change.tryStep(seat, seat.suspend(), 0, ReplicaEvent.Kind.SUSPENDED, silence);
+      }
+    } else if (isDeclaredLost) {
       demoteSeat(change, seat, 0, "declared lost");
     } else if (!seat.isWitness()
         && (seat.vacant() || (peers.isGone(seat) && !removalDelayTimer.isRunning()))) {
       demoteSeat(change, seat, 1, "its process is gone");
     }
+  }
+
+  /** Unlike an absent member, a suspended one can replace a voter that fails before it returns. */
+  private boolean isSuspendable(Seat seat) {
+    return seat.role() == Role.LEARNER
+        && !seat.isWitness()
+        && !seat.vacant()
+        && !peers.isGone(seat)
+        && log.getFormat().isAtLeast(GroupFormat.V7)
+        && Quorum.needsEveryVoter(followers.getMembership())
+        && Quorum.getDataMajority(followers.getMembership()) >= MIN_SUSPENSION_VOTER_COUNT;
   }
 
   /**
@@ -224,6 +267,13 @@ public final class MembershipPlanner {
     if (seat.isVoter()) {
       change.tryStep(
           seat, seat.withRole(Role.LEARNER), spareVoterCount, ReplicaEvent.Kind.DEMOTED, reason);
+    } else if (seat.suspended()) {
+      change.tryStep(
+          seat,
+          seat.withRole(Role.LEARNER),
+          spareVoterCount,
+          ReplicaEvent.Kind.SUSPENSION_ENDED,
+          reason);
     } else {
       change.tryStep(
           seat,

@@ -66,7 +66,16 @@ final class SyncProbe {
   private boolean needsProbe(Membership next) {
     return log.getCommitIndex().isAtLeast(followers.getLatestMembership().index())
         && Quorum.isReached(followers.getMembership(), followers::canAcknowledge)
-        && Quorum.countSpareVoters(next, _ -> true)
+        && (endsSuspension(next) || losesLastSpareVoters(next));
+  }
+
+  /** A voter may have failed just now, and only a suspended member can replace it. */
+  private boolean endsSuspension(Membership next) {
+    return next.countSeats(Seat::suspended) < followers.getMembership().countSeats(Seat::suspended);
+  }
+
+  private boolean losesLastSpareVoters(Membership next) {
+    return Quorum.countSpareVoters(next, _ -> true)
             < Quorum.countSpareVoters(followers.getMembership(), _ -> true)
         && Quorum.countSpareVoters(next, followers::canAcknowledge)
             < Math.max(1, next.countSeats(Seat::isWitness));

@@ -1,12 +1,12 @@
 package io.rejoindb.consensus.message;
 
-import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Latencies;
 import io.rejoindb.consensus.model.Lineage;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
@@ -60,10 +60,11 @@ public sealed interface Message {
    *
    * @param uptimeMicros the leader's monotonic time of sending
    * @param skewMicros how far the recipient's wall clock is ahead; null until it is measured
-   * @param steadyOffsetMicros the agreed time minus the recipient's monotonic clock; null until it is
-   *     measured, and before peer protocol 5
+   * @param steadyOffsetMicros the agreed time minus the recipient's monotonic clock; null until it
+   *     is measured, and before peer protocol 5
    */
-  record ClockProbe(long uptimeMicros, @Nullable Long skewMicros, @Nullable Long steadyOffsetMicros) {}
+  record ClockProbe(
+      long uptimeMicros, @Nullable Long skewMicros, @Nullable Long steadyOffsetMicros) {}
 
   /**
    * A data member's wall clock, read after it received the probe with {@code probeUptimeMicros}.
@@ -71,7 +72,11 @@ public sealed interface Message {
    * @param monotonicMicros its monotonic clock at that moment; null before peer protocol 5
    * @param steadyOffsetMicros that of the last probe that had one, from any leader
    */
-  record ClockSample(long probeUptimeMicros, long wallMicros, @Nullable Long monotonicMicros, @Nullable Long steadyOffsetMicros) {
+  record ClockSample(
+      long probeUptimeMicros,
+      long wallMicros,
+      @Nullable Long monotonicMicros,
+      @Nullable Long steadyOffsetMicros) {
     /** Answers no probe. A witness, which has no wall clock, sends null instead. */
     public static final ClockSample NONE = new ClockSample(Long.MIN_VALUE, 0, null, null);
   }
@@ -143,7 +148,9 @@ public sealed interface Message {
   /** Answers a {@link LogRequest}, without entries if the sender's log lacks them. */
   record LogResponse(LogPosition after, List<LogEntry> entries) implements Message {}
 
-  /** Asks a process with a later log, donors included, for the entries that follow {@code after}. */
+  /**
+   * Asks a process with a later log, donors included, for the entries that follow {@code after}.
+   */
   record TailRequest(LogPosition after) implements Message {}
 
   /**
@@ -153,5 +160,7 @@ public sealed interface Message {
    * @param entries empty if the sender has compacted them
    * @param end the sender's whole log
    */
-  record TailResponse(LogPosition after, LogPosition previous, List<LogEntry> entries, LogPrefix end) implements Message {}
+  record TailResponse(
+      LogPosition after, LogPosition previous, List<LogEntry> entries, LogPrefix end)
+      implements Message {}
 }

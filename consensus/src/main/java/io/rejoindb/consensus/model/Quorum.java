@@ -29,6 +29,12 @@ public final class Quorum {
     return membership.countSeats(seat -> seat.isVoter() && agrees.test(seat)) - getSize(membership);
   }
 
+  /** Returns whether the data voters are a bare majority, so that a quorum is all voters. */
+  public static boolean needsEveryVoter(Membership membership) {
+    return membership.countSeats(seat -> seat.isVoter() && !seat.isWitness())
+        == getDataMajority(membership);
+  }
+
   public static boolean isReached(Membership membership, Predicate<Seat> agrees) {
     return countSpareVoters(membership, agrees) >= 0;
   }

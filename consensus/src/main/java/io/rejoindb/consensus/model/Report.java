@@ -58,7 +58,8 @@ public record Report(
     @Nullable LogPrefix committedPrefix,
     @Nullable Divergence divergence,
     LogPosition joinPosition,
-    GroupFormat format, boolean unconfirmed) {
+    GroupFormat format,
+    boolean unconfirmed) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {

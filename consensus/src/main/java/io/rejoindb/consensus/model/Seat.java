@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation the generation admitted last; null if the member was never admitted
  * @param vacant whether the seat names no process. A vacant {@code VOTER} is a placeholder.
  * @param lastVoterGeneration for a non-voter, the generation with which the member last voted
+ * @param suspended whether this is a silent learner that a recovery may go without, if most voters
+ *     have not restarted. Any step makes it an ordinary learner first. From group format 7 on.
  */
 public record Seat(
     MemberName name,
@@ -17,7 +19,25 @@ public record Seat(
     @Nullable Generation generation,
     boolean vacant,
     @Nullable GenerationId lastVoterGeneration,
-    @Nullable Address address) {
+    @Nullable Address address,
+    boolean suspended) {
+  public Seat {
+    if (suspended && (role != Role.LEARNER || vacant)) {
+      throw new IllegalArgumentException(name + " is suspended, but no learner with a process");
+    }
+  }
+
+  /** Creates a seat that is not suspended. */
+  public Seat(
+      MemberName name,
+      MemberKind kind,
+      Role role,
+      @Nullable Generation generation,
+      boolean vacant,
+      @Nullable GenerationId lastVoterGeneration,
+      @Nullable Address address) {
+    this(name, kind, role, generation, vacant, lastVoterGeneration, address, false);
+  }
 
   /** Creates the seat of a member that has never been admitted. */
   public static Seat createAbsent(MemberName name, MemberKind kind) {
@@ -76,6 +96,11 @@ public record Seat(
         name, kind, newRole, generation, vacant, getLastVoterGenerationFor(newRole), address);
   }
 
+  /** Returns this learner's seat as a suspended one. */
+  public Seat suspend() {
+    return new Seat(name, kind, role, generation, vacant, lastVoterGeneration, address, true);
+  }
+
   /** Returns this seat naming no process. */
   public Seat vacate() {
     return new Seat(name, kind, role, generation, true, lastVoterGeneration, address);
@@ -97,6 +122,9 @@ public record Seat(
 
   @Override
   public String toString() {
-    return name + " " + role + (vacant || generation == null ? " vacant" : " " + generation);
+    return name
+        + " "
+        + (suspended ? "SUSPENDED" : role)
+        + (vacant || generation == null ? " vacant" : " " + generation);
   }
 }

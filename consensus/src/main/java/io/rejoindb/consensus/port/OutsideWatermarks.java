@@ -53,7 +53,8 @@ public interface OutsideWatermarks {
 
   /**
    * Has the observers sync {@code watermark} to their volumes. One that holds another history of
-   * the same or a higher epoch does not count. {@code onSynced} runs as in {@link #fetchWatermarks}.
+   * the same or a higher epoch does not count. {@code onSynced} runs as in {@link
+   * #fetchWatermarks}.
    */
   void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced);
 

@@ -262,13 +262,15 @@ public final class Coordinator {
   }
 
   private void emitStandIns(Evidence evidence, Membership membership) {
-    evidence
-        .listMissingMembers()
-        .forEach(name ->
-            events.emitEvent(
-                ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
-                name,
-                "a witness stood in for its report"));
+    if (!SuspendedSeats.canReplaceSilentVoters(evidence)) {
+      evidence
+          .listMissingMembers()
+          .forEach(name ->
+              events.emitEvent(
+                  ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
+                  name,
+                  "a witness stood in for its report"));
+    }
     evidence
         .listMembersWithUnseenVolume()
         .forEach(name ->

@@ -246,8 +246,12 @@ final class Evidence {
 
   /** Returns the data members that may hold an acknowledged write and are not accounted for. */
   List<MemberName> listMissingMembers() {
-    return listMembers(
-        seat -> !seat.isWitness() && !seat.isAbsent() && !isHeard(seat) && !isDeclaredLost(seat));
+    return listMembers(seat ->
+        !seat.isWitness()
+            && !seat.isAbsent()
+            && !isHeard(seat)
+            && !isDeclaredLost(seat)
+            && !(seat.suspended() && SuspendedSeats.areOptional(this)));
   }
 
   /**

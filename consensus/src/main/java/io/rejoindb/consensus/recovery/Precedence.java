@@ -159,7 +159,12 @@ final class Precedence {
                                 seat -> membership.getRank(state.getIdentity().group(), seat)))
                     .thenComparing(other -> other.peer().process().value()))
             .orElse(evidence.getOwn());
-    return first.equals(evidence.getOwn()) || !equalGraceTimer.isRunning()
+    // A failed Prepare would leave the suspended members unable to replace the silent voters.
+    boolean mustYield =
+        getSeat.apply(first).isVoter()
+            && getSeat.apply(evidence.getOwn()).suspended()
+            && SuspendedSeats.canReplaceSilentVoters(evidence);
+    return first.equals(evidence.getOwn()) || !(mustYield || equalGraceTimer.isRunning())
         ? null
         : yieldTo(first, "has an equal log and goes first");
   }

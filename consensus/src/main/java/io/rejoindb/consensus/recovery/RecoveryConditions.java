@@ -31,7 +31,8 @@ final class RecoveryConditions {
     if (!missing.isEmpty()
         && !(mayUseWitness
             && witnessAhead.isEmpty()
-            && canWitnessesStandIn(evidence, missing.size()))) {
+            && (canWitnessesStandIn(evidence, missing.size())
+                || SuspendedSeats.canReplaceSilentVoters(evidence)))) {
       return new RecoveryObstacle(
           RecoveryObstacle.Kind.WAITING_FOR_MEMBERS,
           missing,
@@ -115,8 +116,8 @@ final class RecoveryConditions {
 
   /**
    * Returns the wait for volumes that may be intact but attached nowhere, or null. Each trusted
-   * witness stands in for one. It raises the quorum by one, so a write that no witness has is on one
-   * more data volume than a majority.
+   * witness stands in for one. It raises the quorum by one, so a write that no witness has is on
+   * one more data volume than a majority.
    */
   private static @Nullable RecoveryObstacle findUnseenVolumeObstacle(Evidence evidence) {
     List<MemberName> unseen = evidence.listMembersWithUnseenVolume();

@@ -20,10 +20,12 @@ final class RecoveryMembership {
   private final Evidence evidence;
   private final Set<MemberName> placeholders = new HashSet<>();
   private final Set<MemberName> retainedWitnesses = new HashSet<>();
+  private final boolean replacesSilentVoters;
   private final int voterShortfall;
 
   RecoveryMembership(Evidence evidence) {
     this.evidence = evidence;
+    replacesSilentVoters = SuspendedSeats.canReplaceSilentVoters(evidence);
     int shortfall = -Quorum.countSpareVoters(evidence.getMembership(), evidence::hasMatchingVolume);
     // Seats without a usable process go before usable ones, which then become learners at once.
     evidence.getMembership().seats().stream()
@@ -75,13 +77,15 @@ final class RecoveryMembership {
 
   /**
    * Returns whether a voter may lose its process in M. An unheard one never does, not even a
-   * witness: its intact volume would later vouch for a membership that M has replaced.
+   * witness: its intact volume would later vouch for a membership that M has replaced. The
+   * exception is a takeover by {@link SuspendedSeats}, which every recovery from that membership
+   * hears.
    */
   private boolean isDemoted(Seat seat) {
     if (!seat.isVoter() || evidence.hasMatchingVolume(seat)) {
       return false;
     }
-    return evidence.isHeard(seat) || evidence.isDeclaredLost(seat);
+    return evidence.isHeard(seat) || evidence.isDeclaredLost(seat) || replacesSilentVoters;
   }
 
   /**
@@ -94,9 +98,12 @@ final class RecoveryMembership {
         && evidence.listMissingMembers().isEmpty();
   }
 
-  /** An absent witness would raise the quorum, and a new name awaits a sync at the observers. */
-  private static boolean isAdmittedOnlyByLeader(Seat seat) {
-    return seat.isAbsent() && (seat.isWitness() || seat.isUnusedDataSeat());
+  /**
+   * An absent witness would raise the quorum, and a new name awaits a sync at the observers. The
+   * entry that replaces a silent voter must commit on members that any recovery under K hears.
+   */
+  private boolean isAdmittedOnlyByLeader(Seat seat) {
+    return seat.isAbsent() && (replacesSilentVoters || seat.isWitness() || seat.isUnusedDataSeat());
   }
 
   private Seat createSeat(Seat seat, Function<Peer, GenerationId> getNewGeneration) {

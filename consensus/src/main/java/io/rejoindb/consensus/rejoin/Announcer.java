@@ -125,7 +125,8 @@ public final class Announcer {
         log.getCommittedPrefix().abbreviate(),
         state.findDivergence(),
         durable.joinPosition(),
-        log.getFormat(), state.leadsUnconfirmedHistory());
+        log.getFormat(),
+        state.leadsUnconfirmedHistory());
   }
 
   /**
@@ -169,7 +170,8 @@ public final class Announcer {
     }
     return !report.flags().equals(last.flags())
         || report.addressUnconfirmed() != last.addressUnconfirmed()
-        || report.unconfirmed() != last.unconfirmed() || !report.leader().equals(last.leader())
+        || report.unconfirmed() != last.unconfirmed()
+        || !report.leader().equals(last.leader())
         || !Objects.equals(report.standby(), last.standby())
         || !report.format().equals(last.format())
         || !report.generation().equals(last.generation())

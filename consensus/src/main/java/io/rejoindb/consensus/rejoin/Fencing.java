@@ -92,13 +92,16 @@ public final class Fencing {
 
   /**
    * Returns whether this process gives up its data for {@code successor}, which {@code report}
-   * names. Until a ballot has confirmed it, the operator may abandon that history for this log, even
-   * if it has a leader and a majority. Only the forcing process's log can be compared, and only with
-   * one of its direct ancestor. A witness keeps no copy, so it waits for the result.
+   * names. Until a ballot has confirmed it, the operator may abandon that history for this log,
+   * even if it has a leader and a majority. Only the forcing process's log can be compared, and
+   * only with one of its direct ancestor. A witness keeps no copy, so it waits for the result.
    */
   private boolean isInEffect(History successor, History own, Report report) {
     boolean isLogEmpty = log.getLastPosition().equals(LogPosition.ZERO);
-    if (isProvenLeader(report)) { return isLogEmpty || !report.unconfirmed(); } if (!leaderContact.hasLeader() && isAwaitedWitness(report)) {
+    if (isProvenLeader(report)) {
+      return isLogEmpty || !report.unconfirmed();
+    }
+    if (!leaderContact.hasLeader() && isAwaitedWitness(report)) {
       return true;
     }
     if (leaderContact.hasLeader() || state.getIdentity().kind() == MemberKind.WITNESS) {

@@ -105,6 +105,7 @@ public final class ShutdownBarrier {
   /** A member whose process is known to be gone has a machine on which it can restart. */
   private boolean isSilent(Seat seat) {
     return !seat.isAbsent()
+        && !seat.suspended()
         && !seat.name().equals(state.getName())
         && !peers.isGone(seat)
         && streamAnswers(seat).findAny().isEmpty();

@@ -94,8 +94,11 @@ public final class StallBarrier {
       return true;
     }
     return latest.membership().seats().stream()
-        .filter(
-            seat -> !seat.isAbsent() && !seat.isWitness() && !seat.name().equals(state.getName()))
+        .filter(seat ->
+            !seat.isAbsent()
+                && !seat.suspended()
+                && !seat.isWitness()
+                && !seat.name().equals(state.getName()))
         .allMatch(seat ->
             peers.getConnectedPeers().stream()
                 .anyMatch(peer ->

@@ -40,7 +40,7 @@ public final class ImageFetcher {
   private final Timing timing;
   private final ReplicatedLog log;
   private final LogApplier applier;
- private final TailFetcher tailFetcher;
+  private final TailFetcher tailFetcher;
   private @Nullable Peer source;
   private @Nullable Peer failedSource;
   private final Timer retryTimer;
@@ -61,8 +61,9 @@ public final class ImageFetcher {
       EventEmitter events,
       ReplicaStorage storage,
       ReplicatedLog log,
-      LogApplier applier, TailFetcher tailFetcher) {
- this.tailFetcher = tailFetcher;
+      LogApplier applier,
+      TailFetcher tailFetcher) {
+    this.tailFetcher = tailFetcher;
     this.state = state;
     this.timers = timers;
     this.retryTimer = timers.createTimer();
@@ -90,7 +91,7 @@ public final class ImageFetcher {
 
   /** Replaces a discarded store without an offer, which a leader with its whole log never sends. */
   public void tick() {
- tailFetcher.tick();
+    tailFetcher.tick();
     Peer leader = leaderContact.findLeader();
     if (log.hasStore() || leader == null || isBusy()) {
       offerTimer = null;
@@ -104,18 +105,20 @@ public final class ImageFetcher {
   }
 
   /**
-   * Copies the log of a process that cannot coordinate a recovery itself: only the entries that this
-   * log lacks if possible, and otherwise an image.
+   * Copies the log of a process that cannot coordinate a recovery itself: only the entries that
+   * this log lacks if possible, and otherwise an image.
    */
   public void copyLog(Peer peer) {
     if (!log.hasStore() || log.getLastPosition().equals(LogPosition.ZERO)) {
       fetchImage(peer, true);
     } else if (!isBusy() && !retryTimer.isRunning()) {
-      tailFetcher.copyTail(peer, () -> {
-        if (!leaderContact.hasLeader()) {
-          fetchImage(peer, true);
-        }
-      });
+      tailFetcher.copyTail(
+          peer,
+          () -> {
+            if (!leaderContact.hasLeader()) {
+              fetchImage(peer, true);
+            }
+          });
     }
   }
 

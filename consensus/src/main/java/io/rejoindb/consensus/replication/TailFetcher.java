@@ -1,17 +1,18 @@
 package io.rejoindb.consensus.replication;
 
-import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.LeaderContact;
-import io.rejoindb.consensus.state.Timer;
-import io.rejoindb.consensus.state.Timers;
-import org.jspecify.annotations.Nullable;
-import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.log.ReplicatedLog;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.ReplicaState;
+import io.rejoindb.consensus.state.Timer;
+import io.rejoindb.consensus.state.Timers;
+import io.rejoindb.consensus.status.ReplicaEvent;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Copies the entries by which another process's log is later, which needs no room for a second
  * store. That log is a prefix of the log of its last term's leader, so each step is one that a
@@ -29,7 +30,13 @@ public final class TailFetcher {
   private final Timer responseTimer;
   private @Nullable Copy copy;
 
-  public TailFetcher(ReplicaState state, Timers timers, LeaderContact leaderContact, Messenger messenger, EventEmitter events, ReplicatedLog log) {
+  public TailFetcher(
+      ReplicaState state,
+      Timers timers,
+      LeaderContact leaderContact,
+      Messenger messenger,
+      EventEmitter events,
+      ReplicatedLog log) {
     this.state = state;
     this.timers = timers;
     this.leaderContact = leaderContact;
@@ -47,7 +54,9 @@ public final class TailFetcher {
 
   /** Runs {@code onFailure} if {@code source} is silent, or only an image can replace this log. */
   void copyTail(Peer source, Runnable onFailure) {
-    events.emitEvent(ReplicaEvent.Kind.LOG_COPY_STARTED, "the last entries from " + source + "; the log ends at " + log.getLastPosition());
+    events.emitEvent(
+        ReplicaEvent.Kind.LOG_COPY_STARTED,
+        "the last entries from " + source + "; the log ends at " + log.getLastPosition());
     sendRequest(new Copy(source, log.getLastPosition(), onFailure));
   }
 
@@ -59,12 +68,16 @@ public final class TailFetcher {
 
   public void onResponse(Peer sender, Message.TailResponse response) {
     Copy current = copy;
-    if (current == null || !sender.equals(current.source()) || !response.after().equals(current.requestedAfter())) {
+    if (current == null
+        || !sender.equals(current.source())
+        || !response.after().equals(current.requestedAfter())) {
       return;
     }
     copy = null;
     timers.requestTick();
-    if (leaderContact.hasLeader() || state.isForcing() || !response.end().position().isAfter(log.getLastPosition())) {
+    if (leaderContact.hasLeader()
+        || state.isForcing()
+        || !response.end().position().isAfter(log.getLastPosition())) {
       return;
     }
     LogPosition match = log.findPossibleMatch(response.previous());
@@ -89,18 +102,22 @@ public final class TailFetcher {
     Copy next = new Copy(current.source(), log.getLastPosition(), current.onFailure());
     copy = next;
     responseTimer.start(timers.getTiming().witnessDelay());
-    state.getWrites().runWhenDurable(() -> {
-      if (!next.equals(copy)) {
-        return;
-      }
-      if (response.end().position().isAfter(log.getLastPosition())) {
-        sendRequest(next);
-      } else {
-        copy = null;
-        timers.requestTick();
-        events.emitEvent(ReplicaEvent.Kind.LOG_COPY_INSTALLED, "from " + next.source() + "; the log ends at " + log.getLastPosition());
-      }
-    });
+    state
+        .getWrites()
+        .runWhenDurable(() -> {
+          if (!next.equals(copy)) {
+            return;
+          }
+          if (response.end().position().isAfter(log.getLastPosition())) {
+            sendRequest(next);
+          } else {
+            copy = null;
+            timers.requestTick();
+            events.emitEvent(
+                ReplicaEvent.Kind.LOG_COPY_INSTALLED,
+                "from " + next.source() + "; the log ends at " + log.getLastPosition());
+          }
+        });
   }
 
   private void sendRequest(Copy next) {

@@ -1,15 +1,16 @@
 package io.rejoindb.consensus.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.rejoindb.consensus.message.Message;
-import io.rejoindb.consensus.model.Peer;
-import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.consensus.model.LogSummary;
-import io.rejoindb.consensus.model.LogPrefix;
 import io.rejoindb.consensus.log.ReplicatedLog;
+import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.LogPrefix;
+import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.state.Messenger;
 import io.rejoindb.consensus.state.ReplicaState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Answers the {@link TailFetcher} of a process with an earlier log. */
 public final class TailServer {
   private static final int MAX_RESPONSE_BYTE_COUNT = 4 << 20;
@@ -41,8 +42,15 @@ public final class TailServer {
     if (previous == null || previous.index().isAtLeast(log.getDurableIndex())) {
       messenger.send(sender, new Message.TailResponse(after, after, List.of(), end));
     } else {
-      log.readEntries(previous.index().next(), end.position().index(), MAX_RESPONSE_BYTE_COUNT,
-          entries -> messenger.send(sender, new Message.TailResponse(after, previous, log.contains(end.position()) ? entries : List.of(), end)));
+      log.readEntries(
+          previous.index().next(),
+          end.position().index(),
+          MAX_RESPONSE_BYTE_COUNT,
+          entries ->
+              messenger.send(
+                  sender,
+                  new Message.TailResponse(
+                      after, previous, log.contains(end.position()) ? entries : List.of(), end)));
     }
   }
 }

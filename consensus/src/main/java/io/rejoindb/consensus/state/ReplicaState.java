@@ -49,7 +49,7 @@ public final class ReplicaState {
   private DurableState durable;
   private @Nullable History forcedHistory;
   private @Nullable History confirmedHistory;
- private TermRole role = TermRole.FOLLOWER;
+  private TermRole role = TermRole.FOLLOWER;
   private boolean leaving;
   private boolean storageStalled;
   private boolean witnessWaitExpired;
@@ -148,7 +148,10 @@ public final class ReplicaState {
   /** Returns whether this process leads a forced history that is not known to be confirmed. */
   public boolean leadsUnconfirmedHistory() {
     History history = getHistory();
-    return isLeader() && history != null && history.epoch() > 0 && !history.equals(confirmedHistory);
+    return isLeader()
+        && history != null
+        && history.epoch() > 0
+        && !history.equals(confirmedHistory);
   }
 
   public GenerationId getGeneration() {

@@ -29,6 +29,9 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     JOIN_DEFERRED,
     PROMOTED,
     DEMOTED,
+    /** The leader proposed that a recovery may go without a silent learner. */
+    SUSPENDED,
+    SUSPENSION_ENDED,
     MARKED_ABSENT,
     MEMBER_REPLACED,
     /** This process learned that its current generation is committed. */
@@ -64,7 +67,9 @@ public record ReplicaEvent(Kind kind, MemberName member, String detail) {
     STOP_DELAYED,
     STORAGE_STALLED,
     STORAGE_RESUMED,
-    /** The leader does not follow a step of the wall clocks that the monotonic clocks contradict. */
+    /**
+     * The leader does not follow a step of the wall clocks that the monotonic clocks contradict.
+     */
     CLOCK_STEP_HELD,
     CLOCK_STEP_ENDED
   }

@@ -223,7 +223,8 @@ class RecoveryConditionsTest {
             null,
             null,
             LogPosition.ZERO,
-            GroupFormat.LATEST, false));
+            GroupFormat.LATEST,
+            false));
   }
 
   private static String abbreviateSeat(Seat seat) {

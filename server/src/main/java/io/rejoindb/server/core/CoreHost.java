@@ -1,11 +1,11 @@
 package io.rejoindb.server.core;
 
-import io.rejoindb.consensus.model.LogEntry;
-import io.rejoindb.consensus.model.LogIndex;
 import io.netty.channel.EventLoop;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogEntry;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
@@ -39,9 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class CoreHost {
   /** Reads a donor's log, and calls back on any thread, or never if the offer is withdrawn. */
   public interface EntryReader {
-    void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead);
+    void readEntries(
+        LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead);
   }
-
 
   private final ProcessInfo self;
   private final EventLoop eventLoop;
@@ -123,11 +123,20 @@ public final class CoreHost {
         new ReadOnlyStorage() {
           @Override
           public void confirmOffer(Runnable onConfirmed) {
-            confirmer.accept(() -> core.execute(onConfirmed)); }
+            confirmer.accept(() -> core.execute(onConfirmed));
+          }
 
           @Override
-          public void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
-            reader.readEntries(firstIndex, lastIndex, maxByteCount, entries -> core.execute(() -> onRead.accept(entries)));
+          public void readEntries(
+              LogIndex firstIndex,
+              LogIndex lastIndex,
+              int maxByteCount,
+              Consumer<List<LogEntry>> onRead) {
+            reader.readEntries(
+                firstIndex,
+                lastIndex,
+                maxByteCount,
+                entries -> core.execute(() -> onRead.accept(entries)));
           }
         });
     return core;

@@ -1,7 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.consensus.model.History;
-import io.rejoindb.server.node.NodeState;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -18,6 +16,7 @@ import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Peer;
@@ -45,6 +44,7 @@ import io.rejoindb.server.moves.MoveHost;
 import io.rejoindb.server.moves.MoveLogger;
 import io.rejoindb.server.node.CoreView;
 import io.rejoindb.server.node.LifecycleEvent;
+import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.standby.ForwardingLinks;
 import io.rejoindb.server.volume.ImageUploads;
 import io.rejoindb.server.volume.LogServer;
@@ -124,7 +124,9 @@ final class DataMember implements Member {
             node.getEventLoop(),
             this::findStatus,
             records.getRequestService()::readOwnership,
-            owner -> requireNonNull(records.findMover()).stopIfOutdated(owner), this::isOpeningVolume, node.getNetwork()::listPeerAddresses);
+            owner -> requireNonNull(records.findMover()).stopIfOutdated(owner),
+            this::isOpeningVolume,
+            node.getNetwork()::listPeerAddresses);
     node.setTopology(topology);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
@@ -464,7 +466,8 @@ final class DataMember implements Member {
       requireNonNull(core).submitEvent(replica -> replica.confirmHistory(history));
     }
 
-    @Override public @Nullable String findSpaceShortage() {
+    @Override
+    public @Nullable String findSpaceShortage() {
       return spaceGuard.findShortage();
     }
 

@@ -1,12 +1,11 @@
 package io.rejoindb.server.lifecycle;
 
-import java.util.function.Consumer;
-import io.rejoindb.consensus.model.LogSummary;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
+import io.rejoindb.consensus.model.LogSummary;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.VolumeOffer;
@@ -33,6 +32,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +94,8 @@ final class DonorOffer implements ImageProvider {
         node.getCoreHost()
             .startDonorCore(
                 log,
-                onConfirmed -> node.getBlockingExecutor().execute(() -> confirmOffer(onConfirmed)), this::readEntries);
+                onConfirmed -> node.getBlockingExecutor().execute(() -> confirmOffer(onConfirmed)),
+                this::readEntries);
     Thread.ofPlatform().name("donor").daemon().start(this::verifyVolume);
   }
 
@@ -133,8 +134,8 @@ final class DonorOffer implements ImageProvider {
       LocalDisk disk = lockUnchangedVolume();
       try (Closeable _ = this::releaseLock) {
         LogSummary summary = openVolume(disk).getLogSummary();
- reportAdmission(summary.memberships());
- publishLog(summary);
+        reportAdmission(summary.memberships());
+        publishLog(summary);
       }
       announceOffer(new VolumeOffer(getOwner().member(), true));
       node.logEvent(
@@ -162,18 +163,22 @@ final class DonorOffer implements ImageProvider {
     requireNonNull(core).submitEvent(replica -> replica.setOfferedLog(verified));
   }
 
-  private void readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
-    node.getBlockingExecutor().execute(() -> {
-      try {
-        LocalDisk disk = lockUnchangedVolume();
-        try (Closeable _ = this::releaseLock) {
-          onRead.accept(OfferedLog.openLog(disk, StorageOptions.DEFAULT).readEntries(firstIndex, lastIndex, maxByteCount));
-        }
-      } catch (IOException | RuntimeException failure) {
-        withdrawAsOutdated();
-        node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, Supervisor.describeFailure(failure));
-      }
-    });
+  private void readEntries(
+      LogIndex firstIndex, LogIndex lastIndex, int maxByteCount, Consumer<List<LogEntry>> onRead) {
+    node.getBlockingExecutor()
+        .execute(() -> {
+          try {
+            LocalDisk disk = lockUnchangedVolume();
+            try (Closeable _ = this::releaseLock) {
+              onRead.accept(
+                  OfferedLog.openLog(disk, StorageOptions.DEFAULT)
+                      .readEntries(firstIndex, lastIndex, maxByteCount));
+            }
+          } catch (IOException | RuntimeException failure) {
+            withdrawAsOutdated();
+            node.logEvent(LifecycleEvent.LOG_NOT_OFFERED, Supervisor.describeFailure(failure));
+          }
+        });
   }
 
   private void confirmOffer(Runnable onConfirmed) {

@@ -1,6 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import io.rejoindb.topology.Gossip;
 import io.rejoindb.config.Settings;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GenerationId;
@@ -17,6 +16,7 @@ import io.rejoindb.server.volume.ThreadedWitnessStorage;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.WitnessVolume;
 import io.rejoindb.storage.identity.VolumeOwner;
+import io.rejoindb.topology.Gossip;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +32,7 @@ final class WitnessMember implements Member {
   WitnessMember(Node node) {
     this.node = node;
     this.supersededGroups = new SupersededGroups(node);
- Gossip.servePeerAddresses(node.getConnector(), node.getNetwork()::listPeerAddresses);
+    Gossip.servePeerAddresses(node.getConnector(), node.getNetwork()::listPeerAddresses);
   }
 
   @Override

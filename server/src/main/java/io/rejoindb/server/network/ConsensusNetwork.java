@@ -520,7 +520,9 @@ public final class ConsensusNetwork {
   public List<MemberAddress> listPeerAddresses(GroupId group) {
     return links.values().stream()
         .filter(link -> layout.parseGroup(link.getRemote().name()).equals(Optional.of(group)))
-        .flatMap(link -> link.getAddresses().stream().map(address -> new MemberAddress(link.getRemote().name(), address)))
+        .flatMap(link ->
+            link.getAddresses().stream()
+                .map(address -> new MemberAddress(link.getRemote().name(), address)))
         .distinct()
         .toList();
   }

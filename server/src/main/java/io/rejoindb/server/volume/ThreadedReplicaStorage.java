@@ -269,8 +269,8 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
 
   /**
    * Stops, durably gives up the volume's data and closes it; see {@link
-   * io.rejoindb.storage.DataRepair#setReplacedDataAside}. It blocks, so it is not called on the core's
-   * thread.
+   * io.rejoindb.storage.DataRepair#setReplacedDataAside}. It blocks, so it is not called on the
+   * core's thread.
    */
   public void setDataAsideAndClose() throws IOException {
     stopThreads();

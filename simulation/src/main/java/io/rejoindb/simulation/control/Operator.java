@@ -149,7 +149,11 @@ public final class Operator {
   private boolean isTrustedWitnessVoter(Member member, Membership membership) {
     Seat seat = membership.findSeat(member.name());
     CoreHost core = scheduler.findResponsiveCore(member);
-    return member.isWitness() && seat != null && seat.isVoter() && core != null && core.getStatus().report().trustsWitness()
+    return member.isWitness()
+        && seat != null
+        && seat.isVoter()
+        && core != null
+        && core.getStatus().report().trustsWitness()
         && core.getStatus().report().history() != null
         && seat.isMatchedBy(core.getStatus().report().generations());
   }
@@ -218,9 +222,13 @@ public final class Operator {
       return history != null;
     }
     History successor = history.isSuccessorOf(best) ? history : best;
-    if (!isAdvisedToChooseHistory()) { return false; }
+    if (!isAdvisedToChooseHistory()) {
+      return false;
+    }
     // Without a leader, no member knows whether a ballot has confirmed the successor.
-    if (successor.equals(best) && isHeldByMajority(best)) { return !history.equals(best); }
+    if (successor.equals(best) && isHeldByMajority(best)) {
+      return !history.equals(best);
+    }
     return committedLog.hasServed(successor.id())
         ? (faultBound.isExceeded() || lacksMajority(successor)) && !history.equals(best)
         : history.equals(successor) && hasAncestorLog(successor);

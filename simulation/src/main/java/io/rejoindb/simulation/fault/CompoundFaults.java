@@ -2,6 +2,7 @@ package io.rejoindb.simulation.fault;
 
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 
+import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.simulation.control.GroupRebuilder;
 import io.rejoindb.simulation.control.Scheduler;
@@ -216,7 +217,11 @@ final class CompoundFaults {
           context.scheduleFault(
               random.drawLogUniform(MILLISECOND, 500 * MILLISECOND),
               () -> {
-                returnToVolumes(detached);
+                if (random.drawChance(0.3)) {
+                  returnToVolumesInTurn(detached);
+                } else {
+                  returnToVolumes(detached);
+                }
                 onAbandoned.run();
               });
         });
@@ -324,5 +329,39 @@ final class CompoundFaults {
         cluster.submitWrite(core, session, 0);
       }
     }
+  }
+
+  /**
+   * Cuts off a minority for a little over the witness delay. Around its return, {@code other} stays
+   * down, restarts or is cloned.
+   */
+  void silenceMinorityAndFailAnother(Member other) {
+    networkFaults.healLinks();
+    Timing timing = cluster.getSettings().timing();
+    long duration =
+        timing.electionTimeout() + timing.witnessDelay() + random.nextLong(300 * MILLISECOND);
+    networkFaults.separateProcesses(
+        listProcesses(drawMinority(List.of(other))), duration + random.nextLong(100 * MILLISECOND));
+    context.scheduleFault(
+        duration,
+        () -> {
+          switch (random.nextInt(3)) {
+            case 0 -> processFaults.keepDown(other);
+            case 1 -> processFaults.restartAtOnce(other);
+            default -> splitWithClones(other);
+          }
+        });
+  }
+
+  private void returnToVolumesInTurn(Map<Member, SimulatedVolume> volumes) {
+    volumes.forEach((member, volume) ->
+        context.scheduleFault(
+            drawPhaseDuration(),
+            () -> {
+              if (scheduler.isMember(member)) {
+                scheduler.getProcess(member).crash(processFaults.drawCrashCause());
+                supervisor.start(member, volume);
+              }
+            }));
   }
 }

@@ -238,6 +238,8 @@ public final class FaultInjector implements Observer {
       case ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member, false);
       case SWAP_AND_ROLL_BACK_BARE_QUORUM -> compoundFaults.rollBackBareQuorum(member, true);
       case SPLIT_WITH_CLONES -> compoundFaults.splitWithClones(member);
+      case SILENCE_MINORITY_AND_FAIL_ANOTHER ->
+          compoundFaults.silenceMinorityAndFailAnother(member);
       case RESHUFFLE -> compoundFaults.reshuffle();
       case TRANSFER_LEADERSHIP ->
           group.operator().transferLeadership(random.nextBoolean() ? member : null);

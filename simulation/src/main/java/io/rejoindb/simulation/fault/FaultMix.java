@@ -53,6 +53,8 @@ public record FaultMix(
           ReplicaEvent.Kind.JOINED_MATCHING,
           ReplicaEvent.Kind.PROMOTED,
           ReplicaEvent.Kind.DEMOTED,
+          ReplicaEvent.Kind.SUSPENDED,
+          ReplicaEvent.Kind.SUSPENSION_ENDED,
           ReplicaEvent.Kind.MARKED_ABSENT);
 
   public static FaultMix draw(SeededRandom random) {

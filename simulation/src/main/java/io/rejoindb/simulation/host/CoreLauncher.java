@@ -114,7 +114,8 @@ final class CoreLauncher {
 
   private void finishVerification(SimulatedOffer offer) {
     CoreHost host = donor;
-    if (host != null && process.runOnDisk(() -> {
+    if (host != null
+        && process.runOnDisk(() -> {
           LogSummary verified = offer.verifyVolume().getLogSummary();
           host.deliver(replica -> replica.setOfferedLog(verified));
         })) {

@@ -1,6 +1,5 @@
 package io.rejoindb.simulation.host;
 
-import java.util.List;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.platform.disk.CorruptDataException;
@@ -12,6 +11,7 @@ import io.rejoindb.storage.identity.VolumeRefusedException;
 import io.rejoindb.storage.image.ImageSource;
 import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * A donor's use of a foreign volume. As in the server, it holds the lock while it verifies the
@@ -58,9 +58,11 @@ final class SimulatedOffer implements ImageProvider {
     return verifyVolume().exportImage(includeLog);
   }
 
-  List<LogEntry> readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount) throws IOException {
+  List<LogEntry> readEntries(LogIndex firstIndex, LogIndex lastIndex, int maxByteCount)
+      throws IOException {
     checkUnchanged();
-    return OfferedLog.openLog(process.getDisk(), options).readEntries(firstIndex, lastIndex, maxByteCount);
+    return OfferedLog.openLog(process.getDisk(), options)
+        .readEntries(firstIndex, lastIndex, maxByteCount);
   }
 
   private boolean hasChanged() throws IOException {

@@ -199,7 +199,10 @@ public final class SimulatedStorage implements ReplicaStorage {
     int limit = cluster.getEnvironment().random().nextBoolean() ? maxByteCount : 1_024;
     background.submit(() -> {
       int byteCount = Math.min(limit, maxByteCount);
-      List<LogEntry> entries = access instanceof VolumeAccess.Donor(var offer) ? offer.readEntries(firstIndex, lastIndex, byteCount) : getVolume().readEntries(firstIndex, lastIndex, byteCount);
+      List<LogEntry> entries =
+          access instanceof VolumeAccess.Donor(var offer)
+              ? offer.readEntries(firstIndex, lastIndex, byteCount)
+              : getVolume().readEntries(firstIndex, lastIndex, byteCount);
       core.deliver(_ -> onRead.accept(entries));
     });
   }

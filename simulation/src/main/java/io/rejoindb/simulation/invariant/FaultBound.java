@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only recovery depends on the bound. So damage of any extent leaves every invariant on, until a
  * recovery appends its membership while a majority is damaged. That recovery must see through a
- * volume that does not match, so such a member counts only if it is declared lost, and
- * trusted witnesses count in its place.
+ * volume that does not match, so such a member counts only if it is declared lost, and trusted
+ * witnesses count in its place.
  */
 public final class FaultBound implements Observer, CommittedLog.Listener {
   private final Map<MemberName, Member> declaredMembers = new HashMap<>();

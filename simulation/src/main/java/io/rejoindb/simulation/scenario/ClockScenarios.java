@@ -1,6 +1,5 @@
 package io.rejoindb.simulation.scenario;
 
-import java.util.List;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
@@ -11,6 +10,7 @@ import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.kernel.Violation;
+import java.util.List;
 
 /** Traces with wrong clocks. */
 final class ClockScenarios {
@@ -62,7 +62,9 @@ final class ClockScenarios {
     }
   }
 
-  /** A suspension of every machine looks like a step, which the group follows once it has lasted. */
+  /**
+   * A suspension of every machine looks like a step, which the group follows once it has lasted.
+   */
   static void suspendAllMembers(Script script) {
     Runnable resume = script.suspend(script.listProcesses("ABCDEW"));
     script.getGroup().environment().loop().runFor(2 * SECOND);

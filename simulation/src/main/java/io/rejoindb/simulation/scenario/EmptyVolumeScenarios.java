@@ -41,7 +41,9 @@ final class EmptyVolumeScenarios {
     requireWaitUntilAttached(script, "AB", intactVolumes);
   }
 
-  /** A write is on A, B, C and the witness. A starts empty, and the others come back rolled back. */
+  /**
+   * A write is on A, B, C and the witness. A starts empty, and the others come back rolled back.
+   */
   static void startEmptyBesideRolledBackWitness(Script script) {
     var backups = script.copyVolumes("BCW");
     var intactVolume = script.getVolumes("A");

@@ -2,6 +2,7 @@ package io.rejoindb.simulation.scenario;
 
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -156,7 +157,10 @@ final class ForcedRecoveryScenarios {
     script.requireRefusal();
     script.requireObstacle("ABCDE", RecoveryObstacle.Kind.OTHER_HISTORY);
     checkNoDataIsSetAside(script);
-    script.cutPower("A"); script.startEmpty("A"); script.declareAwaitedVolumesLost(); }
+    script.cutPower("A");
+    script.startEmpty("A");
+    script.declareAwaitedVolumesLost();
+  }
 
   /**
    * A's stale volume holds an uncommitted history, whose membership has the latest term. E returns

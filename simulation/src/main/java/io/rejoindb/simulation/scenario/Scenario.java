@@ -34,8 +34,9 @@ public enum Scenario {
   ROLL_BACK_TWO_BESIDE_DISCARDED_STORE(5, 0, SmallDiskScenarios::rollBackTwoBesideDiscardedStore),
   ROLL_BACK_THREE_BESIDE_DISCARDED_STORES(
       5, 0, SmallDiskScenarios::rollBackThreeBesideDiscardedStores),
-  SWAP_LATEST_LOG_BESIDE_SMALL_DISKS(5, 1, Witness.UNTRUSTED, SmallDiskScenarios::swapLatestLogBesideSmallDisks),
- SWAP_TWO_HOLDERS_AND_ROLL_BACK_TWO(5, 1, DonorScenarios::swapTwoHoldersAndRollBackTwo),
+  SWAP_LATEST_LOG_BESIDE_SMALL_DISKS(
+      5, 1, Witness.UNTRUSTED, SmallDiskScenarios::swapLatestLogBesideSmallDisks),
+  SWAP_TWO_HOLDERS_AND_ROLL_BACK_TWO(5, 1, DonorScenarios::swapTwoHoldersAndRollBackTwo),
   SWAP_HOLDER_WITH_OTHER_GROUP(5, 0, DonorScenarios::swapHolderWithOtherGroup),
   RESUME_DONOR_WITH_OUTDATED_OFFER(5, 0, DonorScenarios::resumeDonorWithOutdatedOffer),
   START_EMPTY_BESIDE_VERIFYING_DONOR(3, 0, DonorScenarios::startEmptyBesideVerifyingDonor),
@@ -64,15 +65,13 @@ public enum Scenario {
   RECOVER_BEFORE_OTHER_GROUPS(3, 0, ObserverScenarios::recoverBeforeOtherGroups),
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),
-  READ_FROM_THREE_BESIDE_EMPTY_VOLUME(
-      5, 1, QuorumScenarios::readFromThreeBesideEmptyVolume),
+  READ_FROM_THREE_BESIDE_EMPTY_VOLUME(5, 1, QuorumScenarios::readFromThreeBesideEmptyVolume),
   START_EMPTY_BESIDE_ABSENT_WITNESS(
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideAbsentWitness),
-  START_TWO_EMPTY_BESIDE_ONE_WITNESS(
-      5, 1, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
-START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideRolledBackWitness),
-  START_EMPTY_BESIDE_WITNESS_VOTER(
-      5, 1, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
+  START_TWO_EMPTY_BESIDE_ONE_WITNESS(5, 1, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
+  START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(
+      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideRolledBackWitness),
+  START_EMPTY_BESIDE_WITNESS_VOTER(5, 1, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
   ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES(
       5, 2, Witness.UNTRUSTED, ObserverScenarios::rollBackThreeHoldersBeforeTwoWitnesses),
   DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),
@@ -99,8 +98,9 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::abandonUncommittedHistory),
   RETURN_INTACT_VOLUMES_DURING_FORCED_RECOVERY(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesDuringForcedRecovery),
-  RETURN_INTACT_VOLUMES_BEFORE_BALLOT(5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesBeforeBallot),
- FORCE_ABANDONED_HISTORY_AGAIN(
+  RETURN_INTACT_VOLUMES_BEFORE_BALLOT(
+      5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::returnIntactVolumesBeforeBallot),
+  FORCE_ABANDONED_HISTORY_AGAIN(
       5, 1, Witness.UNTRUSTED, ForcedRecoveryScenarios::forceAbandonedHistoryAgain),
   ROLL_BACK_TO_REPLACED_HISTORY(3, 0, ForcedRecoveryScenarios::rollBackToReplacedHistory),
   ROLL_BACK_WITNESS_TO_REPLACED_HISTORY(
@@ -119,8 +119,8 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   STEP_ALL_CLOCKS(5, 1, ClockScenarios::stepAllClocks),
- SUSPEND_ALL_MEMBERS(5, 1, ClockScenarios::suspendAllMembers),
- ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
+  SUSPEND_ALL_MEMBERS(5, 1, ClockScenarios::suspendAllMembers),
+  ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
   RESTART_TWO_BESIDE_HUNG_VOTER(5, 1, HungDiskScenarios::restartTwoBesideHungVoter),
   DECLARE_HUNG_VOTER_LOST(5, 1, Witness.UNTRUSTED, HungDiskScenarios::declareHungVoterLost),
   RESTART_ONE_BESIDE_HUNG_WITNESS(
@@ -182,6 +182,18 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
       Witness.UNTRUSTED,
       ReturningMachineScenarios::restartOnReplacedVolumeBesideSilentMachine),
   RESTART_JUST_AFTER_ZONE_LOSS(5, 1, Witness.UNTRUSTED, WitnessScenarios::restartJustAfterZoneLoss),
+  RETURN_AFTER_FOLLOWER_FAILS(
+      5, 1, Timing.DEFAULT, script -> SuspensionScenarios.replaceFailedVoter(script, "C")),
+  RETURN_AFTER_LEADER_FAILS(
+      5, 0, Timing.DEFAULT, script -> SuspensionScenarios.replaceFailedVoter(script, "A")),
+  RETURN_AFTER_WITNESS_FAILS(
+      5, 1, Timing.DEFAULT, script -> SuspensionScenarios.replaceFailedVoter(script, "W")),
+  RESTART_BESIDE_SUSPENDED_MEMBERS(
+      5, 1, Timing.DEFAULT, SuspensionScenarios::restartBesideSuspendedMembers),
+  CLONE_VOTERS_BESIDE_TAKEOVER(
+      5, 0, Timing.DEFAULT, SuspensionScenarios::cloneVotersBesideTakeover),
+  TAKE_OVER_AFTER_RECOVERY_OF_CLONES(
+      5, 0, Timing.DEFAULT, SuspensionScenarios::takeOverAfterRecoveryOfClones),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The value of {@code recovery.trust_witness}. */
@@ -190,10 +202,10 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
     UNTRUSTED
   }
 
-  static final HostSettings SETTINGS = createSettings(Witness.UNTRUSTED);
+  static final HostSettings SETTINGS = createSettings(createTiming(Witness.UNTRUSTED));
 
   private final Group.Shape shape;
-  private final Witness witness;
+  private final Timing timing;
   private final Consumer<Script> steps;
 
   Scenario(int dataMemberCount, int witnessCount, Consumer<Script> steps) {
@@ -201,17 +213,22 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
   }
 
   Scenario(int dataMemberCount, int witnessCount, Witness witness, Consumer<Script> steps) {
+    this(dataMemberCount, witnessCount, createTiming(witness), steps);
+  }
+
+  Scenario(int dataMemberCount, int witnessCount, Timing timing, Consumer<Script> steps) {
     this.shape = new Group.Shape(dataMemberCount, witnessCount);
-    this.witness = witness;
+    this.timing = timing;
     this.steps = steps;
   }
 
   /**
    * Returns the production timeouts, except that a silent member becomes absent after two seconds.
    */
-  private static HostSettings createSettings(Witness witness) {
-    return createSettings(
-        Timing.DEFAULT.withAbsenceTimeout(2 * SECOND).withWitnessTrust(witness == Witness.TRUSTED));
+  private static Timing createTiming(Witness witness) {
+    return Timing.DEFAULT
+        .withAbsenceTimeout(2 * SECOND)
+        .withWitnessTrust(witness == Witness.TRUSTED);
   }
 
   static HostSettings createSettings(Timing timing) {
@@ -221,12 +238,12 @@ START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(5, 1, Witness.UNTRUSTED, EmptyVolumeScena
 
   /** Runs the scenario. {@code seed} varies only delays, latencies and ids. */
   public RunResult run(long seed, Trace.Output output, Checkers.Scope scope) {
-    return run(seed, output, scope, createSettings(witness));
+    return run(seed, output, scope, createSettings(timing));
   }
 
   /** Returns whether {@link #run} differs from the default settings in a way that has an effect. */
   boolean hasTrustedWitness() {
-    return witness == Witness.TRUSTED && shape.witnessCount() > 0;
+    return timing.trustsWitness() && shape.witnessCount() > 0;
   }
 
   RunResult run(long seed, Trace.Output output, Checkers.Scope scope, HostSettings settings) {

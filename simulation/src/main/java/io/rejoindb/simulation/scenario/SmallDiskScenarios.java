@@ -79,7 +79,9 @@ final class SmallDiskScenarios {
     var originals = script.getVolumes("AB");
     script.cutPower("ABCDEW");
     script.heal();
-    script.listProcesses("CDE").forEach(process -> process.getVolume().limitCapacity(1.5, Scenario.SETTINGS.storage()));
+    script
+        .listProcesses("CDE")
+        .forEach(process -> process.getVolume().limitCapacity(1.5, Scenario.SETTINGS.storage()));
     script.startSwapped(originals);
     script.restart("CDEW");
     script.requireWrite();

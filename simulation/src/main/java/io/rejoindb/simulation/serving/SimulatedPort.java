@@ -1,12 +1,12 @@
 package io.rejoindb.simulation.serving;
 
-import io.rejoindb.consensus.model.History;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.clock.AgreedClock;
 import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.EntryQuery;
 import io.rejoindb.consensus.port.EntryQueryResult;
@@ -159,7 +159,8 @@ final class SimulatedPort implements ServingPort, AgreedClock {
     coreLoop.execute(() -> current.deliver(replica -> replica.confirmHistory(history)));
   }
 
-  @Override public void queryEntries(
+  @Override
+  public void queryEntries(
       ServingSession session, EntryQuery query, Consumer<EntryQueryResult> callback) {
     PendingQuery pending = new PendingQuery(requireNonNull(core), callback);
     coreLoop.execute(() -> {

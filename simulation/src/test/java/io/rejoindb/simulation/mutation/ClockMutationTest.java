@@ -72,15 +72,24 @@ class ClockMutationTest {
     "a step is followed, SteadyClocks, ranges.add(offsets);, ''",
     "a new process takes the stepped time, ClockQuorum, 'setSteadyClocks(step.steadyOffsetMicros(), false);', ''",
   })
-  void stepExpiresKeysEarly(String description, String className, String original, String replacement) throws Exception {
+  void stepExpiresKeysEarly(
+      String description, String className, String original, String replacement) throws Exception {
     Patch patch = new Patch(className, original, replacement);
-    assertThat(isViolated(patch, "STEP_ALL_CLOCKS", "KeysNeverExpireEarly")).as(description).isTrue();
+    assertThat(isViolated(patch, "STEP_ALL_CLOCKS", "KeysNeverExpireEarly"))
+        .as(description)
+        .isTrue();
   }
 
   private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
-    // The steady clocks hide some mutants, but not after a cold restart or beside an earlier release.
+    // The steady clocks hide some mutants, but not after a cold restart or beside an earlier
+    // release.
     Patch ignoreSteadyClocks = new Patch("SteadyClocks", "ranges.add(offsets);", "");
-    var runner = MutantLoader.loadRunner(scenario.equals("STEP_ALL_CLOCKS") ? List.of(patch) : List.of(patch, ignoreSteadyClocks), classDirectory);
+    var runner =
+        MutantLoader.loadRunner(
+            scenario.equals("STEP_ALL_CLOCKS")
+                ? List.of(patch)
+                : List.of(patch, ignoreSteadyClocks),
+            classDirectory);
     return SeedSearch.hasMatch(
         MAX_SEED_COUNT, seed -> runner.apply(scenario, seed).equals(invariant));
   }

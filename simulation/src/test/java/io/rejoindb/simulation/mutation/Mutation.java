@@ -30,7 +30,10 @@ enum Mutation {
           "Evidence", "!seat.isAbsent() && !isHeard(seat)", "seat.isVoter() && !isHeard(seat)")),
   VOTER_BECOMES_ABSENT_AT_ONCE(
       Scenario.REMOVE_VOTERS_LOCALLY,
-      new Patch("MembershipPlanner", "seat.withRole(Role.LEARNER)", "seat.withRole(Role.ABSENT)"),
+      new Patch(
+          "MembershipPlanner",
+          "seat.withRole(Role.LEARNER), spareVoterCount, ReplicaEvent.Kind.DEMOTED",
+          "seat.withRole(Role.ABSENT), spareVoterCount, ReplicaEvent.Kind.DEMOTED"),
       new Patch("MembershipChange", "ordinal()) <= 1", "ordinal()) <= 2")),
   RECOVERY_PROMOTES_LEARNER(
       Scenario.REPEAT_RECOVERY_WITH_ABSENT_MEMBERS,
@@ -238,7 +241,19 @@ enum Mutation {
   /** Rule 4 of release 0.3.0. */
   UNTRUSTED_WITNESS_VOUCHES_FOR_VOLUME(
       Scenario.START_EMPTY_BESIDE_ROLLED_BACK_WITNESS,
-      new Patch("RecoveryConditions", "unseenCount <= countTrustedWitnesses(evidence)", "unseenCount <= evidence.countMatchingWitnessVoters()")),
+      new Patch(
+          "RecoveryConditions",
+          "unseenCount <= countTrustedWitnesses(evidence)",
+          "unseenCount <= evidence.countMatchingWitnessVoters()")),
+  CLONES_SKIP_SUSPENDED_MEMBERS(
+      Scenario.CLONE_VOTERS_BESIDE_TAKEOVER,
+      new Patch(
+          "SuspendedSeats",
+          "2 * countRunningVoters(evidence) > Quorum.getDataMajority(membership)",
+          "true")),
+  PREPARED_MEMBER_REPLACES_VOTER(
+      Scenario.TAKE_OVER_AFTER_RECOVERY_OF_CLONES,
+      new Patch("SuspendedSeats", "seat.isHeldBy(reporter.report().generation())", "true")),
   TIMEOUT_REPLACES_BOTH_WITNESSES(
       Scenario.ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES,
       new Patch("WitnessWait", "missing.size() > 1", "false")),

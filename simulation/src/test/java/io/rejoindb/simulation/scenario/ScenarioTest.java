@@ -30,7 +30,9 @@ class ScenarioTest {
           Scenario.PAUSE_VERIFYING_DONOR,
           Scenario.RETURN_WITH_UNSEEN_ENTRIES,
           Scenario.RETURN_WITH_UNSEEN_ENTRIES_TO_SNAPSHOT,
-          Scenario.READ_FROM_THREE_WITHOUT_WITNESS, Scenario.READ_FROM_THREE_BESIDE_EMPTY_VOLUME, Scenario.START_EMPTY_BESIDE_WITNESS_VOTER);
+          Scenario.READ_FROM_THREE_WITHOUT_WITNESS,
+          Scenario.READ_FROM_THREE_BESIDE_EMPTY_VOLUME,
+          Scenario.START_EMPTY_BESIDE_WITNESS_VOTER);
 
   /** A verdict of {@code CONVERGED} also shows that the scenario stays within the fault bound. */
   @ParameterizedTest

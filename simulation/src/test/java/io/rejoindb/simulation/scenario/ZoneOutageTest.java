@@ -33,6 +33,7 @@ class ZoneOutageTest {
   @CsvSource({"AB, CDEW", "DE, ABCW", "CW, ABDE"})
   void groupSurvivesARollAndAColdRestartOfTheOtherZones(String lostNames, String remainingNames) {
     script.createGroup("A");
+    script.activateLatestFormat();
     script.partition(lostNames);
     environment.loop().runFor(5 * SECOND);
 
@@ -42,6 +43,46 @@ class ZoneOutageTest {
     restartAndWrite(remainingNames);
 
     script.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Clones would serve beside originals that use the suspended members",
+      withExceptions = AssertionError.class)
+  void groupSurvivesAColdRestartBesideSuspendedMembers() {
+    script.createGroup("A");
+    script.activateLatestFormat();
+    script.partition("DE");
+    environment.loop().runFor(5 * SECOND);
+
+    script.cutPower("ABCW");
+    script.restart("ABCW");
+
+    assertThat(script.tryWrite()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A clone of the remaining voter could recover with the failed one",
+      withExceptions = AssertionError.class)
+  void returnedMemberReplacesAFailedVoterInAGroupOfThree() {
+    Environment other = Environment.create(0, Trace.Output.NONE);
+    Script three =
+        new Script(
+            Group.create(
+                other,
+                new Group.Shape(3, 0),
+                Scenario.createSettings(Timing.DEFAULT),
+                Checkers.Scope.ALL));
+    three.createGroup("A");
+    three.activateLatestFormat();
+    three.partition("C");
+    other.loop().runFor(5 * SECOND);
+
+    three.cutPower("B");
+    three.heal();
+
+    assertThat(three.tryWrite()).isTrue();
   }
 
   @Test

@@ -185,7 +185,9 @@ public final class VolumeRoot {
     }
   }
 
-  /** Sets the data aside, and then makes the directory {@code name} the data, with {@code state}. */
+  /**
+   * Sets the data aside, and then makes the directory {@code name} the data, with {@code state}.
+   */
   public void restoreSetAsideData(String name, DurableState state) throws IOException {
     setDataAside();
     renameDataDirectories();

@@ -1,0 +1,49 @@
+# Suspended seats
+
+**Problem.** D and E are silent, so A, B, C and the witness are all needed for each commit. Two things may happen next.
+
+1. C restarts while D and E stay away, as in a [zone outage](zone-loss-during-restart.md). The recovery must go without D and E.
+2. C fails for good, and D and E return. The recovery must go without C.
+
+Release 0.2.0 kept D and E as voters, and handled only the second. Release 0.3.0 made them `ABSENT`, and [handled only the first](bugs/returned-members-cannot-replace-failed-voter.md).
+
+## Why no rule for `ABSENT` members can work
+
+Under that membership, clones of A and B may recover with C. That is two damaged members. If the originals of A and B could go on with D and E, both sides would serve.
+So a group must choose between "A, B and C may all restart without D and E" and "A, B, D and E may go on without C".
+
+A volume can be cloned, but a process cannot. It suffices to weaken the first to "any *one* of them may restart".
+
+## The rule
+
+K has a bare majority of m data voters, so every commit, and every recovery's M, needs each voter that is not a placeholder. A voter is *running* if an admitted process that opened its generation holds it.
+Three kinds of recovery are possible under K:
+
+| Kind | Hears | Needs |
+| --- | --- | --- |
+| Full | Every seat that is not `ABSENT` | As before; up to m - 1 may be damaged |
+| Partial | All voters | Over half of the data voters are running |
+| Takeover | Some voters and some suspended members | The same, and those voters are m with the suspended members that still have their generation of K |
+
+## The argument
+
+- **Acknowledged writes** are on every voter, so a running one has them.
+- **Partial against full** is the case of `ABSENT` seats. Leaving the suspended state takes an entry of its own, which needs every voter, before a promotion or a removal.
+- **Two partial recoveries or takeovers** share a running process. It must store the first one's M before anything commits or the next entry is appended, and then refuses a coordinator with an older log. Only admitted processes count, so an uncommitted M makes no clone running.
+- **A takeover after a full recovery.** One of the takeover's m members is undamaged, and took part in the full one. A running voter then had to store its M. A suspended member has promised, and lost its generation of K.
+- **A full recovery after a takeover.** The takeover first commits with the entry after M, on m seats that are not `ABSENT` in K, since M admits no absent seat. The full recovery hears them all, and one is undamaged.
+- **A silent leader's unseen entry** may make suspended seats learners, which a full recovery hears too. It could make an ordinary learner `ABSENT`, so a takeover needs a K without one. If K were uncommitted, another leader's entry could have made the seats `ABSENT` instead, so K must be committed.
+- **A trusted witness** stands in for one silent member. A takeover that lacks the witness as well as a voter has both suspended members, of which the full recovery hears one. Otherwise the witness has the other recovery's position, and refuses.
+
+In a group of three, m is 2, and "over half" is both voters. The first case would be lost entirely, so those groups keep the rule of 0.3.0. With one clone of B, A beside that clone and B beside C would both serve, so no rule handles both cases there for either voter.
+
+## What the simulator changed
+
+- The leader ended the suspension as soon as D answered, in the 300 ms before it noticed C's failure. That entry never committed, and forbade the takeover. It now waits until D has caught up and an empty entry has committed.
+- D and E had last heard C long ago, so both began to coordinate, and spent their generations on failed Prepares. A suspended member now yields to a voter with an equal log.
+- `ZoneOutageTest` restarts the remaining members one by one and then together. So the first recovery ends the suspension, and the seats become `ABSENT` as before.
+
+## What remains
+
+- Two of the three voters that restart at the same moment, as the first restart within the absence timeout, now wait for the silent members. Release 0.3.0 recovered there, and 0.2.0 did not.
+- No takeover happens after the absence timeout or a recovery, if the silent members have restarted, or after a takeover's Prepare has failed.
