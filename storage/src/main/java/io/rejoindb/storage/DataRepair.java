@@ -71,7 +71,8 @@ public final class DataRepair {
           root.getIdentity(),
           shared.getLog().getRange().getLastPosition(),
           /* isRestorable= */ hasCorruptLog || (hasLeader && !shared.isClosed()));
-      setDataAside();
+      shared.getLog().omitFinalMark();
+      root.setCorruptDataAside();
     }
   }
 

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.consensus.model.ClusterId;
 import io.rejoindb.consensus.model.DurableState;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
@@ -199,7 +200,7 @@ class VolumeTest {
     subject.volume.getRepair().setDataAside();
     subject.reopen();
     subject.volume.runMaintenance();
-    assertEmptyWithTerm();
+    assertEmptyWithTerm(List.of());
     assertThat(fingerprintTree(directory.resolve("set-aside-1/log"))).isEqualTo(before);
   }
 
@@ -210,7 +211,7 @@ class VolumeTest {
     DurableState before = subject.volume.getState();
     subject.volume.getRepair().setReplacedDataAside();
     subject.reopen();
-    assertEmptyWithTerm();
+    assertEmptyWithTerm(List.of());
     subject.volume.saveState(
         subject.volume.getState().withHistory(before.history().advanceToEpoch(1, new Random(1))));
     subject.volume.close();
@@ -259,15 +260,19 @@ class VolumeTest {
   }
 
   private void assertSetAsideAtOpen() throws IOException {
+    List<GenerationId> tombstones =
+        subject.volume.getState().generations().stream().map(GenerationId::toTombstone).toList();
     subject.reopen();
     assertThat(subject.volume.getCorruptionFoundAtOpen()).isNotNull();
     assertThat(directory.resolve("set-aside-1/log")).isNotEmptyDirectory();
-    assertEmptyWithTerm();
+    assertEmptyWithTerm(tombstones);
   }
 
-  private void assertEmptyWithTerm() {
+  private void assertEmptyWithTerm(List<GenerationId> tombstones) {
     assertThat(subject.volume.getLogSummary()).isEqualTo(LogSummary.EMPTY);
-    assertThat(subject.volume.getState().generations()).hasSize(1);
+    assertThat(subject.volume.getState().generations())
+        .hasSize(tombstones.size() + 1)
+        .containsAll(tombstones);
     assertThat(subject.volume.getState().history()).isNull();
     assertThat(subject.volume.getState().term().value()).isEqualTo(7);
   }

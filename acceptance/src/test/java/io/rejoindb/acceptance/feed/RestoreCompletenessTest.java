@@ -707,18 +707,25 @@ class RestoreCompletenessTest {
     List<MemberName> members = new ClusterLayout("orders", 1, 3, 0).getMembers(GROUP);
     startCluster(1, clocks.getLauncher());
     Cli archiver = startArchiver();
-    for (MemberName member : members) {
-      clocks.setSkew(member, SKEW);
-    }
+    restartWithSkew(clocks, members, SKEW);
     client.execute(Commands.set(HIGH_KEY, "1"));
     assertThat(exportAt(Instant.now().plus(SKEW).plusSeconds(1))).contains(HIGH_KEY);
-    for (MemberName member : members) {
-      clocks.setSkew(member, Duration.ZERO);
-    }
+    restartWithSkew(clocks, members, Duration.ZERO);
     archiver.waitForOutput("Wrote backup-000002");
     client.execute(Commands.set(LOW_KEY, "1"));
 
     assertThat(exportAt(Instant.now())).contains(HIGH_KEY, LOW_KEY);
+  }
+
+  /** A running group would hold the step instead of following it. */
+  private void restartWithSkew(ClockFaults clocks, List<MemberName> members, Duration skew)
+      throws Exception {
+    cluster.kill(members);
+    for (MemberName member : members) {
+      clocks.setSkew(member, skew);
+    }
+    cluster.start(members);
+    cluster.waitUntilHealthy();
   }
 
   private void startCluster(int groupCount, Launcher launcher) throws Exception {

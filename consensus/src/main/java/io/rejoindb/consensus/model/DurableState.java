@@ -62,6 +62,12 @@ public record DurableState(
     return EMPTY.withVote(term, votedFor).withJoinPosition(joinPosition);
   }
 
+  /** Like {@link #withoutData}, but still shows whose generations the corrupt data had. */
+  public DurableState withoutCorruptData() {
+    return withoutData()
+        .withGenerations(generations.stream().map(GenerationId::toTombstone).toList());
+  }
+
   public DurableState withGenerations(List<GenerationId> newGenerations) {
     return new DurableState(
         history,

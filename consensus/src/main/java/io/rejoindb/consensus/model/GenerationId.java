@@ -13,4 +13,13 @@ public record GenerationId(UUID value) {
   public String toString() {
     return value.toString().substring(0, 8);
   }
+
+  /**
+   * Returns the id that stands for this one on a volume whose corrupt data was set aside. It
+   * matches no seat, and its own tombstone is not this id.
+   */
+  public GenerationId toTombstone() {
+    return new GenerationId(
+        new UUID(~value.getMostSignificantBits(), value.getLeastSignificantBits() + 1));
+  }
 }

@@ -83,6 +83,14 @@ public record Seat(
     return isListedIn(generations) || isLastVoterListedIn(generations);
   }
 
+  /**
+   * Returns whether a volume that lists {@code generations} matched this seat until it was corrupt.
+   */
+  public boolean isDestroyedOn(List<GenerationId> generations) {
+    return (generation != null && generations.contains(generation.id().toTombstone()))
+        || (lastVoterGeneration != null && generations.contains(lastVoterGeneration.toTombstone()));
+  }
+
   /** Returns whether the generation that votes, or has voted last, is in {@code generations}. */
   public boolean isLastVoterListedIn(List<GenerationId> generations) {
     return isVoter()

@@ -259,8 +259,17 @@ final class Evidence {
    * hold an acknowledged write, and which no donor offers and no declaration gives up.
    */
   List<MemberName> listMembersWithUnseenVolume() {
-    return listMembers(
-        seat -> isOnOtherVolume(seat) && listDonors(seat).isEmpty() && !isDeclaredLost(seat));
+    return listMembers(seat ->
+        isOnOtherVolume(seat)
+            && listDonors(seat).isEmpty()
+            && !isDeclaredLost(seat)
+            && !isDestroyed(seat));
+  }
+
+  /** The member's own volume is attached and corrupt, so no intact one is to be awaited. */
+  private boolean isDestroyed(Seat seat) {
+    PeerTable.PeerReport reporter = findReporter(seat);
+    return reporter != null && seat.isDestroyedOn(reporter.report().generations());
   }
 
   /**

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs a site in rounds. Its state only delays decisions, so a restart or a second controller
- * changes the timing alone. docs/controller.md has the safety argument.
+ * Repairs a site in rounds. Its state only delays decisions or keeps facts that stay true, so a
+ * restart or a second controller is safe. docs/controller.md has the safety argument.
  */
 public final class Controller {
   /** A healthy site needs no inventory, but a broken hook should show before it is needed. */
@@ -17,6 +17,7 @@ public final class Controller {
   private final Site site;
   private final HookCalls hookCalls = new HookCalls();
   private final RetirementRules retirementRules = new RetirementRules(hookCalls);
+  private final FencedGenerations fencedGenerations = new FencedGenerations();
   private final ReplacementRules replacementRules;
   private @Nullable Long inventoryTime;
 
@@ -31,6 +32,7 @@ public final class Controller {
    */
   public void runRound() {
     site.observeGroups(views -> {
+      views.forEach(fencedGenerations::recordSeats);
       if (needsInventory(views)) {
         site.listInventory(inventory -> site.executeDecisions(decide(views, inventory)));
       } else {
@@ -51,7 +53,8 @@ public final class Controller {
     inventoryTime = now;
     hookCalls.beginRound(now, inventory);
     List<GroupSurvey> groups =
-        views.stream().map(view -> new GroupSurvey(view, inventory)).toList();
+        views.stream().map(view -> new GroupSurvey(view, inventory, fencedGenerations)).toList();
+    fencedGenerations.recordFences(groups);
     List<Decision> decisions = new ArrayList<>();
     for (GroupSurvey group : groups) {
       if (!group.hasLeader()) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The answers of one group's processes, and an inventory that was requested after them. */
-record GroupSurvey(GroupView view, Inventory inventory) {
+record GroupSurvey(GroupView view, Inventory inventory, FencedGenerations fencedGenerations) {
   /**
    * Returns whether the group serves, every seat has a running voter, and no other name is known.
    */
@@ -49,6 +49,14 @@ record GroupSurvey(GroupView view, Inventory inventory) {
    * the member has no unseen volume that may have a later one.
    */
   boolean isVolumeLost(Seat seat) {
+    return isVolumeFenced(seat)
+        || (fencedGenerations.contains(seat)
+            && isOnNewVolume(seat)
+            && inventory.listVolumeMachines(seat.name()).size() == 1);
+  }
+
+  /** Like {@link #isVolumeLost}, by this round's inventory alone. */
+  boolean isVolumeFenced(Seat seat) {
     Optional<Inventory.Machine> admitted = findAdmittedMachine(seat);
     if (admitted.isEmpty()) {
       return inventory.areAllVolumesFenced(seat.name());
@@ -68,7 +76,8 @@ record GroupSurvey(GroupView view, Inventory inventory) {
    */
   List<MemberName> listDamagedMembers() {
     return listDataSeats().stream()
-        .filter(seat -> wasOnFencedMachine(seat) || isOnNewVolume(seat))
+        .filter(seat ->
+            wasOnFencedMachine(seat) || fencedGenerations.contains(seat) || isOnNewVolume(seat))
         .map(Seat::name)
         .toList();
   }

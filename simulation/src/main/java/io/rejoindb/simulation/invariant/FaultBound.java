@@ -318,7 +318,9 @@ public final class FaultBound implements Observer, CommittedLog.Listener {
     return !seat.isAbsent()
         && !heldDeclarations.isHeld(coordinator, seat.name())
         && !reports.isEmpty()
-        && reports.stream().noneMatch(report -> seat.isMatchedBy(report.generations()));
+        && reports.stream()
+            .noneMatch(report ->
+                seat.isMatchedBy(report.generations()) || seat.isDestroyedOn(report.generations()));
   }
 
   private int countDamaged(int seatCount) {

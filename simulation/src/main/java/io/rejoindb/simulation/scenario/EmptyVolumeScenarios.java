@@ -3,8 +3,13 @@ package io.rejoindb.simulation.scenario;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.platform.disk.Disk;
+import io.rejoindb.simulation.disk.SimulatedDisk;
 import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.SimulatedVolume;
+import io.rejoindb.simulation.kernel.SeededRandom;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Map;
 
 /** Traces in which a member starts on an empty volume while its own is intact and detached. */
@@ -73,6 +78,30 @@ final class EmptyVolumeScenarios {
     script.requireRefusal();
     script.declareLost("B");
     script.requireWrite();
+  }
+
+  /**
+   * A's own volume has lost its data in a power cut. No intact one can exist, so none is awaited.
+   */
+  static void startOnCorruptVolume(Script script) {
+    script.cutPower("ABCDEW");
+    SimulatedVolume volume = script.listProcesses("A").getFirst().getVolume();
+    // The flipped bit tells the checkers of the damage, but may never be read.
+    var _ = volume.corrupt(new SeededRandom(0));
+    Disk disk = new SimulatedDisk(volume.getDevice(), new SeededRandom(0), () -> {});
+    try {
+      for (String name : disk.list(Disk.ROOT)) {
+        if (name.startsWith("data-")) {
+          disk.deleteRecursively(name);
+        }
+      }
+      disk.syncDirectory(Disk.ROOT);
+    } catch (IOException unexpected) {
+      throw new UncheckedIOException(unexpected);
+    }
+    script.restart("A");
+    script.settle();
+    script.restartAndRecover("ABCDEW");
   }
 
   private static void requireWaitUntilAttached(

@@ -216,6 +216,8 @@ final class ForcedRecoveryScenarios {
     script.cutPower("BCD");
     intactVolumes.keySet().removeIf(member -> "AW".contains(member.name().value()));
     script.startOn(intactVolumes);
+    script.settle();
+    checkNoDataIsSetAside(script);
     script.requireConvergence();
     checkNoDataIsSetAside(script);
   }

@@ -74,6 +74,7 @@ public enum Scenario {
   START_EMPTY_BESIDE_WITNESS_VOTER(5, 1, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
   ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES(
       5, 2, Witness.UNTRUSTED, ObserverScenarios::rollBackThreeHoldersBeforeTwoWitnesses),
+  START_ON_CORRUPT_VOLUME(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startOnCorruptVolume),
   DECLARE_EMPTY_MEMBER_LOST(5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::declareEmptyMemberLost),
   DECLARE_ADDED_MEMBER_LOST(5, 0, ReplacementScenarios::declareAddedMemberLost),
   PAUSE_DUPLICATES_IN_TURN(3, 0, RecoveryScenarios::pauseDuplicatesInTurn),

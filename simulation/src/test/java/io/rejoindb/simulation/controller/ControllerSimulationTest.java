@@ -83,7 +83,24 @@ class ControllerSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The inventory has lost the fence", withExceptions = Violation.class)
+  void keepsAFenceAfterTheMachineHasReturnedErased() {
+    Machines machines = createKubernetesMachines();
+    EventLoop loop = machines.getGroup().environment().loop();
+    new SimulatedSite(machines).restart();
+    loop.runFor(2 * EventLoop.SECOND);
+    Machines.ALL.forEach(machines::cutPower);
+    machines.fence(Machines.ALL.get(1));
+    loop.runFor(2 * EventLoop.SECOND);
+
+    Machines.ALL.forEach(machines::bringUp);
+
+    machines.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No inventory that this controller has read showed the fence",
+      withExceptions = Violation.class)
   void recoversAlthoughTheFencedMachineHasReturnedErased() {
     Machines machines = createKubernetesMachines();
     Machines.ALL.forEach(machines::cutPower);

@@ -97,7 +97,7 @@ public final class VolumeRoot {
     } catch (CorruptDataException corrupt) {
       corruption = corrupt.getMessage();
       LOGGER.error("Setting {} aside: {}", identity.getDataDirectory(), corruption);
-      setDataAside();
+      setCorruptDataAside();
       return createAndOpen(format);
     } catch (DiskFullException full) {
       if (identity.dataCreated()) {
@@ -178,10 +178,17 @@ public final class VolumeRoot {
    * next {@link #openData} renames the directory; nothing is deleted.
    */
   public void setDataAside() throws IOException {
+    giveUpData(identity.state().withoutData());
+  }
+
+  /** Like {@link #setDataAside}, but a recovery then waits for no other volume of this member. */
+  public void setCorruptDataAside() throws IOException {
+    giveUpData(identity.state().withoutCorruptData());
+  }
+
+  private void giveUpData(DurableState remainingState) throws IOException {
     if (identity.dataCreated()) {
-      save(
-          new Identity(
-              identity.owner(), identity.dataNumber() + 1, false, identity.state().withoutData()));
+      save(new Identity(identity.owner(), identity.dataNumber() + 1, false, remainingState));
     }
   }
 
