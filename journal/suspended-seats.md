@@ -43,6 +43,8 @@ In a group of three, m is 2, and "over half" is both voters. The first case woul
 - D and E had last heard C long ago, so both began to coordinate, and spent their generations on failed Prepares. A suspended member now yields to a voter with an equal log.
 - `ZoneOutageTest` restarts the remaining members one by one and then together. So the first recovery ends the suspension, and the seats become `ABSENT` as before.
 
+After those changes, 8,000 ordinary seeds passed, of which 112 had a suspension. So did 2,880 seeds with only groups of five and seven, longer absence timeouts and mostly this fault; they had 80 recoveries without a suspended member and 40 takeovers.
+
 ## What remains
 
 - Two of the three voters that restart at the same moment, as the first restart within the absence timeout, now wait for the silent members. Release 0.3.0 recovered there, and 0.2.0 did not.

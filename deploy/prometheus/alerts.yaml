@@ -94,6 +94,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The tokens of {{ $value }} members take over 80% of their limit"
+      # Most members have a skew only while their group holds a step of the wall clocks.
+      - alert: RejoindbClockStep
+        expr: count by (job) (avg by (job, group) (abs(rejoindb_clock_skew_seconds) > bool 1) > 0.5)
+        labels: {severity: page}
+        annotations:
+          summary: "The clocks of {{ $value }} groups have stepped, and times to live are refused"
       - alert: RejoindbClockSkew
         expr: count by (job) (abs(rejoindb_clock_skew_seconds) > 1)
         for: 5m
