@@ -680,7 +680,7 @@ An untrusted witness [no longer does](bugs/rolled-back-witness-loses-write.md), 
 
 ## Logs of a replaced history without a leader
 
-`ROLL_BACK_TO_REPLACED_HISTORY` required a member to set its log aside for a majority without a leader, which [lost data](bugs/abandoned-force-recover-discards-intact-volumes.md). It now requires the log to stay, and declares the member lost, as it did before. `RebuildGroupTest` declares it too. The simulated operator detaches such a volume when `status` would advise that.
+`ROLL_BACK_TO_REPLACED_HISTORY` required a member to set its log aside for a majority without a leader, which [lost data](bugs/abandoned-force-recover-discards-intact-volumes.md). It now requires the log to stay, and declares the member lost, as it did before. `RebuildGroupTest` declares it too. The simulated operator detaches such a volume when `status` would advise that, and an unserved history also from a majority, so `OperatorTest` now requires the intact volumes to stay in both cases.
 
 ## A suspension of all machines
 

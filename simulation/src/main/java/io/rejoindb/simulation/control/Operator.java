@@ -226,7 +226,7 @@ public final class Operator {
       return false;
     }
     // Without a leader, no member knows whether a ballot has confirmed the successor.
-    if (successor.equals(best) && isHeldByMajority(best)) {
+    if (successor.equals(best) && isHeldByMajority(best) && committedLog.hasServed(best.id())) {
       return !history.equals(best);
     }
     return committedLog.hasServed(successor.id())

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,8 +29,8 @@ class OperatorTest {
 
   /** The partition prevents a recovery, so E reports A's history in both cases. */
   @ParameterizedTest
-  @CsvSource({"AB, true", "ABC, false"})
-  void detachesAnUncommittedHistoryOnlyFromAMinority(String holderNames, boolean isExpected) {
+  @ValueSource(strings = {"AB", "ABC"})
+  void detachesAnUncommittedHistoryAndKeepsTheIntactVolumes(String holderNames) {
     script.createGroup("A");
     var intactVolumes =
         ForcedRecoveryScenarios.startOnWrongVolumes(script, script.copyVolumes("A"));
@@ -43,7 +44,8 @@ class OperatorTest {
     script.requireRefusal();
     script.requireObstacle("E", RecoveryObstacle.Kind.OTHER_HISTORY);
 
-    assertThat(group.operator().detachOtherHistories()).isEqualTo(isExpected);
+    assertThat(group.operator().detachOtherHistories()).isTrue();
+    assertThat(script.getVolumes("ABCDEW")).containsAllEntriesOf(intactVolumes);
   }
 
   @Test
