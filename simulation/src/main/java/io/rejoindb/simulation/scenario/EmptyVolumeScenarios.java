@@ -101,7 +101,9 @@ final class EmptyVolumeScenarios {
     }
     script.restart("A");
     script.settle();
-    script.restartAndRecover("ABCDEW");
+    script.cutPower("A");
+    script.restart("ABCDEW");
+    script.requireWrite();
   }
 
   private static void requireWaitUntilAttached(

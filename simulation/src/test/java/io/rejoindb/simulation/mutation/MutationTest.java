@@ -107,7 +107,7 @@ class MutationTest {
     "RECOVER_BESIDE_BROKEN_WITNESS_LINK, consensus.recovery.Coordinator, found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, false",
     "RECOVER_TWO_EMPTY_BESIDE_BROKEN_WITNESS_LINK, consensus.recovery.Coordinator, found.kind() == RecoveryObstacle.Kind.TOO_FEW_USABLE_MEMBERS, false",
     "RESTART_TWO_DURING_SNAPSHOT, consensus.election.Ballot, && !isCopyingImage.getAsBoolean(), ''",
-    "ABANDON_HISTORY_OF_MAJORITY, consensus.rejoin.Fencing, || state.getIdentity().kind() == MemberKind.WITNESS, ''",
+    "ABANDON_HISTORY_OF_MAJORITY, consensus.rejoin.Fencing, MemberKind.WITNESS) { return false;, MemberKind.WITNESS) { return !leaderContact.hasLeader() && isHeldByMajority(successor);",
     "ROLL_BACK_WITNESS_TO_REPLACED_HISTORY, consensus.rejoin.Fencing, && isAwaitedWitness(report), && false",
     "RECOVER_BESIDE_HUNG_DONOR, consensus.recovery.Evidence, 'isRedundantDonor(donor, offer.owner())', false",
     "RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS, consensus.recovery.Precedence, 'hearsAwaitedMembers(evidence, better)', false",

@@ -1,6 +1,5 @@
 package io.rejoindb.simulation.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,7 @@ import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which volumes the simulated operator empties. Each emptied volume can hide a stalled group. */
 class OperatorTest {
