@@ -15,3 +15,5 @@
 | Publish the key positions in `COMMAND` | They are published; the library does not read them. |
 
 **Remedy.** Do not combine `keyPrefix` with RJ.* commands: put the prefix into every key yourself. A gateway's namespace also works, because the gateway knows the positions.
+
+**Test.** `StockClientsTest.ioredisAppliesItsKeyPrefixToAConditionalTransaction`, expected to fail.

@@ -12,3 +12,4 @@ The close after 500 ms without a pause behind a refusal was the same mistake.
 **Cost.** A stop takes as long as such a pipeline, up to 60 s.
 
 **Tests.** `RoutingTest.drainAnswersTheRestOfAPipelineThatRedisPyIsSending` and `PipelineOrderTest.longPipelineOfRedisPyIsAnsweredToItsEndBehindARefusal`. The reproduction had no doubled write in 3 pipelines.
+`RoutingTest.drainAnswersAPipelineOfRedisPyThatStallsBetweenTwoRequests` is expected to fail.

@@ -179,6 +179,13 @@ const scenarios = {
 
   learnOwner,
 
+  async blockingPopAfterReturn() {
+    await cluster.rpush('b', 'x', 'y');
+    await cluster.blpop('b', 1);
+    await waitForMove();
+    return (await cluster.blpop('b', 1))[1];
+  },
+
   async blockingPop() {
     await cluster.rpush('b', 'x', 'y');
     const [, first] = await cluster.blpop('b', 1);

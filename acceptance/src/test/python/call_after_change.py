@@ -16,6 +16,11 @@ def count_keys(client: RedisCluster) -> int:
     return len(list(client.scan_iter()))
 
 
+def read_stream(client: RedisCluster) -> object:
+    """The stream is in another group than the key "b"."""
+    return client.xread({"a": 0})
+
+
 def set_and_get(client: RedisCluster) -> int:
     """Lets another thread update the slot map between the routing of a pipeline's two commands."""
 
@@ -49,10 +54,12 @@ def append_in_stalled_pipeline(client: RedisCluster) -> str:
         return f"failed, length {client.strlen('b')}"
 
 
-call = {each.__name__: each for each in (count_keys, set_and_get, append_in_stalled_pipeline)}[sys.argv[1]]
+call = {each.__name__: each for each in (count_keys, read_stream, set_and_get, append_in_stalled_pipeline)}[sys.argv[1]]
 host, port = sys.argv[2].split(":")
 cluster_client = RedisCluster(host, int(port), reinitialize_steps=0)
 cluster_client.set("b", 1)
+if call is read_stream:
+    cluster_client.set_default_node(cluster_client.get_node(host, int(port)))
 print("ready", flush=True)
 sys.stdin.readline()
 try:

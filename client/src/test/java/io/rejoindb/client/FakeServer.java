@@ -23,10 +23,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ServerSocketFactory;
 
-/** A scripted member of a cluster in which one group has all slots. */
+/** A scripted member of a cluster in which, by default, one group has all slots. */
 final class FakeServer implements AutoCloseable {
   /** A scripted reply that closes the connection instead. */
   static final Reply DISCONNECT = Reply.error("DISCONNECT");
+
+  /** A request with this key gets no reply, and so no later one on its connection does. */
+  static final String SLOW_KEY = "slow";
 
   final List<List<String>> dataRequests = new CopyOnWriteArrayList<>();
   final List<List<String>> sessionRequests = new CopyOnWriteArrayList<>();
@@ -39,6 +42,10 @@ final class FakeServer implements AutoCloseable {
   final Queue<Reply> script = new ConcurrentLinkedQueue<>();
 
   volatile List<FakeServer> members = List.of(this);
+
+  /** Unless it is empty, these form a second group, which has the upper half of the slots. */
+  volatile List<FakeServer> upperMembers = List.of();
+
   volatile FakeServer leader = this;
   volatile FakeServer standby;
   volatile int groupId;
@@ -166,7 +173,9 @@ final class FakeServer implements AutoCloseable {
         if (scripted != null) {
           yield scripted;
         }
-        yield isSilent ? null : equals(leader) ? Reply.integer(1) : createRedirect();
+        yield isSilent || request.contains(SLOW_KEY)
+            ? null
+            : equals(leader) ? Reply.integer(1) : createRedirect();
       }
     };
   }
@@ -191,8 +200,14 @@ final class FakeServer implements AutoCloseable {
   }
 
   private Reply describeSlots() {
-    List<Reply> entry = new ArrayList<>(List.of(Reply.integer(0), Reply.integer(16383)));
-    for (FakeServer member : members) {
+    return upperMembers.isEmpty()
+        ? Reply.array(describeRange(0, 16383, members))
+        : Reply.array(describeRange(0, 8191, members), describeRange(8192, 16383, upperMembers));
+  }
+
+  private static Reply describeRange(int firstSlot, int lastSlot, List<FakeServer> owners) {
+    List<Reply> entry = new ArrayList<>(List.of(Reply.integer(firstSlot), Reply.integer(lastSlot)));
+    for (FakeServer member : owners) {
       entry.add(
           Reply.array(
               Reply.bulk("127.0.0.1"),
@@ -201,6 +216,6 @@ final class FakeServer implements AutoCloseable {
                   HexFormat.of()
                       .formatHex(("orders-" + member.groupId + "-0\0\0").getBytes(ISO_8859_1)))));
     }
-    return Reply.array(Reply.array(entry));
+    return Reply.array(entry);
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The engine on a caller's event loop, against a scripted server. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -167,6 +168,21 @@ class RoutingEngineTest {
     loop.submit(engine::close).syncUninterruptibly();
 
     assertThat(getErrorCode(submit(true, "INCR", "key"))).isEqualTo("NOTAPPLIED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All calls on single slots share a connection, whose replies are in order",
+      withExceptions = AssertionError.class)
+  void slowCallDoesNotFailTheCallOfAnotherSlot() {
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+
+    loop.execute(() -> {
+      engine.submit(Arguments.encodeAll("GET", FakeServer.SLOW_KEY), SLOT + 1, false, reply -> {});
+      engine.submit(Arguments.encodeAll("GET", "key"), SLOT, false, result::complete);
+    });
+
+    assertThat(result.join()).isEqualTo(Reply.integer(1));
   }
 
   private CompletableFuture<Reply> submit(boolean isWrite, String... words) {

@@ -543,6 +543,21 @@ class PipelineOrderTest extends FrontendTestBase {
     assertThat(listCodes(replies)).containsExactly("OK", "-ERR", "OK");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "No element is reserved for a waiter, which pops only after the push has committed",
+      withExceptions = AssertionError.class)
+  void popBehindAPushDoesNotPassABlockedClient() throws IOException {
+    startLeader();
+    server.connect().send("BLPOP b 0");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> client.call("INFO clients").contains("blocked_clients:1"));
+
+    // A gateway sends a pipeline in this form.
+    assertThat(client.call("RJ.BATCH b DO 3 RPUSH b job DO 2 LPOP b")).isIn("[1]", "[1, nil]");
+  }
+
   /**
    * Repeats {@code command} for a second, or until the connection is closed, and leaves a further
    * request partly sent. Returns the number of commands.

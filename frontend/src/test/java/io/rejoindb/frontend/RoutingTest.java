@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -199,6 +200,18 @@ class RoutingTest extends FrontendTestBase {
 
     assertThat(client.receive()).isEqualTo(MOVED_TO_NEW_LEADER);
     assertThat(drained).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A pause between two requests of a pipeline looks like its end",
+      withExceptions = IOException.class)
+  void drainAnswersAPipelineOfRedisPyThatStallsBetweenTwoRequests() throws Exception {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME redis-py", "INCR b");
+    server.frontend.drain(Duration.ZERO).completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
+
+    assertThat(client.call("INCR b")).isEqualTo("2");
   }
 
   @Test

@@ -7,15 +7,18 @@ import io.rejoindb.records.SteppedCluster.Group;
 import io.rejoindb.records.execution.session.ServingOptions;
 import io.rejoindb.records.index.IndexVerifier;
 import io.rejoindb.records.moves.MoveRequest;
+import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.store.RowFamily;
+import io.rejoindb.store.RowRange;
 import io.rejoindb.store.state.RowView;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Builds an index, and moves the slot of the tag {@code t} to a group that has none. */
 class IndexMovesTest {
@@ -100,6 +103,50 @@ class IndexMovesTest {
     cluster.runUntil(() -> source.replica.countRows(RowFamily.INDEX) == 0);
   }
 
+  /** Each query reads every deferred record, so their number must not grow with the moved data. */
+  @Test
+  @ExpectedToFail(
+      value = "The target indexes no unpacked hash before it owns the slot",
+      withExceptions = AssertionError.class)
+  void targetAnswersNoQueryFromDeferredRecords() {
+    createIndex(1);
+    writeRecords("7 padding " + "p".repeat(3_000));
+    source.startMove(SLOTS, target);
+    cluster.runUntil(() -> target.getOwnership().getOwnedSlots().containsAll(SLOTS));
+    RowRange deferred = new IndexKeys(0).getUnindexedRange(IndexKeys.UnindexedReason.DEFERRED);
+
+    int deferredCount =
+        target.replica.store.getRows().subMap(deferred.start(), deferred.end()).size();
+
+    assertThat(countMatches(target).contains("INDEXBUILDING") ? 0 : deferredCount)
+        .as("records that a query reads")
+        .isLessThan(RECORD_COUNT / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The limit of 100,000 applies to the rows of the first field, not to records",
+      withExceptions = AssertionError.class)
+  void infoCountsRecordsWithManyTags() {
+    createIndex(1);
+    writeRecords(1_700, TAGS);
+
+    assertThat(source.call("RJ.INDEXINFO {t} 0-16383 i0 COUNT")).endsWith(" 1700]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rows that select a scan count towards the limit, once for each condition",
+      withExceptions = AssertionError.class)
+  void queryWithManyConditionsCountsWhatOneOfThemCan() {
+    createIndex(1);
+    writeRecords(8_000, "0,1,2,3,4,5,6,7");
+    String conditions = "@tags:{0|1|2|3|4|5|6|7}\t".repeat(32);
+
+    assertThat(source.call("RJ.SEARCH {t} 0-16383 i0 " + conditions + " LIMIT 0 0"))
+        .endsWith("[8000]]]");
+  }
+
   private void createIndex(int indexCount) {
     setCatalog(
         new IndexCatalog(
@@ -122,7 +169,11 @@ class IndexMovesTest {
   }
 
   private void writeRecords(String tags) {
-    for (int number = 0; number < RECORD_COUNT; number++) {
+    writeRecords(RECORD_COUNT, tags);
+  }
+
+  private void writeRecords(int recordCount, String tags) {
+    for (int number = 0; number < recordCount; number++) {
       source.call("HSET {t}" + number + " tags " + tags + " note " + "n".repeat(20));
     }
   }

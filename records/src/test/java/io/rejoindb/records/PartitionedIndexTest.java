@@ -217,7 +217,7 @@ class PartitionedIndexTest {
   @Test
   void largeRequestsDoNotDisplaceEachOthersPermits() {
     createIndex();
-    String tags = String.join(",", IntStream.range(0, 1_000).mapToObj(Integer::toString).toList());
+    String tags = createTags(1_000);
     cluster.isHeld = carries(RowOperation.Kind.PUT);
     List<SteppedConnection> connections =
         IntStream.range(0, 40)
@@ -292,6 +292,109 @@ class PartitionedIndexTest {
     recordGroup.call("DEL {r}o");
 
     assertThat(recordGroup.call(load)).isEqualTo(expected);
+  }
+
+  @Test
+  void commandsOfABatchDoNotShareTheLimitOnTags() {
+    createIndex();
+    StringBuilder batch = new StringBuilder("RJ.BATCH {r}");
+    for (int number = 0; number < 15; number++) {
+      recordGroup.call("HSET {r}source" + number + " tag " + createTags(1_000));
+      batch.append(" DO 3 RENAME {r}source%d {r}o%d".formatted(number, number));
+    }
+
+    assertThat(recordGroup.call(batch.toString())).matches("\\[OK( OK)*]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch is rolled back as a whole if one of its commands lacks a permit",
+      withExceptions = AssertionError.class)
+  void batchAppliesTheWritesBeforeOneThatLacksItsRow() {
+    createIndex();
+    cluster.isHeld = carries(RowOperation.Kind.PUT);
+
+    assertThat(
+            recordGroup.call("RJ.ONCE {r} token RJ.BATCH {r} DO 2 INCR {r}n DO 4 HSET {r}o tag a"))
+        .isEqualTo("[1]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A write that waits for a permit keeps the group's only value stager",
+      withExceptions = AssertionError.class)
+  void largeWriteDoesNotWaitForAnotherThatLacksItsRow() {
+    createIndex();
+    String value = "x".repeat(200_000);
+    cluster.isHeld = carries(RowOperation.Kind.PUT);
+    connect().send("HSET {r}o tag a large " + value);
+    cluster.runFor(Duration.ofMillis(100));
+
+    SteppedConnection other = connect().send("SET {r}unindexed " + value);
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(other.getReplies()).containsExactly("OK");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each attempt computes another tag than the one whose row was stored",
+      withExceptions = AssertionError.class)
+  void scriptWritesATagThatDependsOnTheTime() {
+    createIndex();
+    String script = "return(redis.call('hset',KEYS[1],'tag',table.concat(redis.call('time'))))";
+    cluster.isHeld =
+        _ -> {
+          recordGroup.replica.clockSkewMillis++; // Each message takes a millisecond.
+          return false;
+        };
+
+    assertThat(recordGroup.call("EVAL " + script + " 1 {r}o")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each new tag waits for 50 ms, however long its group has been silent",
+      withExceptions = AssertionError.class)
+  void routerIsNotDelayedByEachTagOfAGroupThatIsDown() {
+    createIndex();
+    cluster.isHeld = carries(RowOperation.Kind.PUT);
+    connect().send("HSET {r}o tag a");
+    cluster.runFor(Duration.ofSeconds(10));
+    SteppedConnection router = connect();
+    router.sequence.setIndependentWrites(true);
+    router.sequence.setShared();
+
+    router.send("HSET {r}o tag b", "SET {r}unrelated x");
+    cluster.runFor(Duration.ofMillis(20));
+
+    assertThat(router.getReplies()).endsWith("OK");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rows of all writes are requested in the order of their arrival",
+      withExceptions = AssertionError.class)
+  void writeOfOneTagDoesNotWaitForABulkLoad() {
+    createIndex();
+    cluster.isHeld = carries(RowOperation.Kind.PUT);
+    List<SteppedConnection> loaders =
+        IntStream.range(0, 40)
+            .mapToObj(number -> connect().send("HSET {r}o" + number + " tag " + createTags(1_000)))
+            .toList();
+    cluster.runFor(Duration.ofMillis(100));
+    SteppedConnection other = connect().send("HSET {r}other tag a");
+    cluster.isHeld = _ -> false;
+
+    waitForReplies(other);
+
+    assertThat(loaders.stream().filter(loader -> !loader.getReplies().isEmpty()).count())
+        .as("bulk writes that were answered first")
+        .isLessThan(20);
+  }
+
+  private static String createTags(int tagCount) {
+    return String.join(",", IntStream.range(0, tagCount).mapToObj(Integer::toString).toList());
   }
 
   private void createIndex() {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches and transactions as single commands, within one group. */
 class RouterCommandsTest extends ServingFixture {
@@ -145,6 +146,18 @@ class RouterCommandsTest extends ServingFixture {
 
     assertThat(client.execute(words)).isEqualTo(Reply.NULL_ARRAY);
     assertThat(client.execute(words)).isEqualTo(Reply.NULL_ARRAY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch ends by its bytes, but not by its work",
+      withExceptions = AssertionError.class)
+  void batchEndsBeforeItDoesMoreWorkThanOneScriptMay() {
+    // Each run does about a seventh of that work.
+    String loop = "for\ti=1,600\tdo\tstring.rep(string.rep('x',1000),1000)end";
+
+    assertThat(callForElements("RJ.BATCH_RO a" + (" DO 4 EVAL_RO " + loop + " 1 a").repeat(10)))
+        .hasSizeLessThan(10);
   }
 
   /** Returns a transaction that depends on the present stamp of the key {@code a}. */

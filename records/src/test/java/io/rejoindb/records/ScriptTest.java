@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits and the atomicity of scripts. */
 class ScriptTest extends ServingFixture {
@@ -151,5 +152,63 @@ class ScriptTest extends ServingFixture {
         .isEqualTo("bab");
     failOver();
     assertThat(client.call("STRLEN {t}a")).isEqualTo("4000000");
+  }
+
+  /** BullMQ's script that completes a job also deletes all jobs beyond the retained number. */
+  @Test
+  @ExpectedToFail(
+      value = "The cleanup exceeds the fixed limits of a script, and is rolled back",
+      withExceptions = AssertionError.class)
+  void scriptDeletesAHistoryOf150000Jobs() {
+    callAll(
+        150,
+        page ->
+            "EVAL for\ti=%d,%d\tdo\tredis.call('hset','{t}'..i,'f',1)redis.call('zadd',KEYS[1],i,i)end 1 {t}a"
+                .formatted(page * 1_000, page * 1_000 + 999));
+
+    assertThat(
+            evaluate(
+                """
+                for _, id in ipairs(redis.call('zrange', KEYS[1], 0, -1)) do
+                  local key = '{t}' .. id
+                  redis.call('hmget', key, 'parent')
+                  redis.call('del', key, key .. ':logs', key .. ':children', key .. ':results')
+                end
+                return redis.call('del', KEYS[1])
+                """))
+        .isEqualTo("1");
+  }
+
+  /** Redisson's delayed queue removes up to 100 due messages in one script. */
+  @Test
+  @ExpectedToFail(
+      value = "LREM makes two lookups for each element, which exceed the limit on a script's work",
+      withExceptions = AssertionError.class)
+  void scriptRemoves100ElementsBehind10000Others() {
+    callAll(100, _ -> "RPUSH {t}a" + " waiting".repeat(100));
+    client.call("RPUSH {t}a" + " due".repeat(100));
+
+    assertThat(
+            evaluate(
+                "for i = 1, 100 do redis.call('lrem', KEYS[1], 1, 'due') end"
+                    + " return redis.call('llen', KEYS[1])"))
+        .isEqualTo("10000");
+  }
+
+  /** Celery stores and publishes a task's result in one transaction. */
+  @Test
+  @ExpectedToFail(
+      value = "A message may have 1 MiB, and a string 8 MiB",
+      withExceptions = AssertionError.class)
+  void valueThatCanBeStoredCanBePublished() {
+    assertThat(
+            evaluate(
+                """
+                local result = string.rep('r', 1100000)
+                redis.call('set', KEYS[1], result)
+                redis.call('publish', KEYS[1], result)
+                return 'published'
+                """))
+        .isEqualTo("published");
   }
 }

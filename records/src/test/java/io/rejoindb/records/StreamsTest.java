@@ -9,9 +9,11 @@ import io.rejoindb.resp.RespVersion;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What streams promise beyond the replies that are compared with Valkey's. */
 class StreamsTest {
@@ -143,6 +145,34 @@ class StreamsTest {
     assertThat(replica.call("XGROUP CREATE s g 0")).isEqualTo("OK");
     assertThat(replica.call("XREADGROUP GROUP g c STREAMS s 0")).contains("5-1");
     assertThat(replica.call("XPENDING s g - + 9 c")).isEqualTo("[]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A delivery does not end at the number of elements that a token can store",
+      withExceptions = AssertionError.class)
+  void groupReadWithATokenReturnsEntriesOfManyFields() {
+    fillStream(1_000, " f v".repeat(100));
+
+    assertThat(replica.call("RJ.ONCE {t} token XREADGROUP GROUP g c STREAMS {t}s >"))
+        .contains("[1-0 [f v");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A claim does not end at the number of bytes that a token can store",
+      withExceptions = AssertionError.class)
+  void claimWithATokenReturnsLargeEntries() {
+    fillStream(100, " f " + "v".repeat(250_000));
+    IntStream.range(0, 5)
+        .forEach(_ -> replica.call("XREADGROUP GROUP g c COUNT 20 STREAMS {t}s >"));
+
+    assertThat(replica.call("RJ.ONCE {t} token XAUTOCLAIM {t}s g d 0 -")).contains("[1-0 [f v");
+  }
+
+  private void fillStream(int entryCount, String fields) {
+    replica.call("XGROUP CREATE {t}s g 0 MKSTREAM");
+    IntStream.range(0, entryCount).forEach(index -> replica.call("XADD {t}s 1-" + index + fields));
   }
 
   private void addEntries(int count) {

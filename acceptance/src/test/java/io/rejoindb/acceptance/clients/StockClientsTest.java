@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.lettuce.core.RedisException;
 import io.lettuce.core.api.sync.RedisCommands;
@@ -154,6 +155,62 @@ class StockClientsTest {
             Stream.of(leader.getAddress().toString()),
             () -> {
               leader.kill();
+              return cluster.waitForLeader(group);
+            });
+
+    assertThat(result).isEqualTo("OK");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library asks its default node for the command's keys, and never replaces that",
+      withExceptions = AssertionError.class)
+  void redisPyReadsAStreamWhileAnotherGroupsLeaderIsStopped() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    var leader = cluster.getProcess(cluster.waitForLeader(LAYOUT.getGroups().getFirst()));
+
+    String result =
+        runPythonAroundChange(
+            "call_after_change.py",
+            Stream.of("read_stream", leader.getAddress().toString()),
+            leader::stop);
+
+    assertThat(result).isEqualTo("[]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the library prefixes only the keys of commands that it knows",
+      withExceptions = AssertionError.class)
+  void ioredisAppliesItsKeyPrefixToAConditionalTransaction() throws Exception {
+    assertThat(runNodeAroundChange(startStableCluster(), "key-prefix.js", () -> null))
+        .isEqualTo("second");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new call has the same bytes as the rest of a redirected pipeline",
+      withExceptions = AssertionError.class)
+  void ioredisSeesNoErrorIfASlotReturnsBehindItsRedirection() throws Exception {
+    assertThat(runRelayScenario("blockingPopAfterReturn")).isEqualTo("y");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "by default, the library has no timeout for a command that it has sent",
+      withExceptions = AssertionError.class)
+  void nodeRedisWithItsDefaultsLeavesAPausedLeader() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    GroupId group = LAYOUT.getGroups().getFirst();
+    MemberName leader = cluster.waitForLeader(group);
+
+    String result =
+        runNodeAroundChange(
+            cluster,
+            "node-redis-write-after-change.js",
+            () -> {
+              assumeTrue(leader.equals(cluster.waitForLeader(group)), "the leader is unchanged");
+              cluster.getProcess(leader).pause();
               return cluster.waitForLeader(group);
             });
 

@@ -12,11 +12,13 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The commands of a gateway in front of two groups. Key {@code b} is in one, {@code a} in the
@@ -168,6 +170,61 @@ class GatewayCommandsTest {
     assertThat(
             subscriber.sendPipeline("UNSUBSCRIBE", "RESET", "PUBLISH a 5", "PUBSUB SHARDCHANNELS"))
         .containsExactly("[unsubscribe, a, 0]", "RESET", "0", "[]");
+  }
+
+  @Test
+  void namespaceIsFlushedIfDeletingAPageExceedsTheLimitOnWrittenBytes() throws Exception {
+    TextConnection client =
+        connect(startCluster().startGateway("--namespace=jobs", "--timeout=1m"));
+    String elements = " element".repeat(200);
+    client.sendPipeline(
+        listKeys(1_000).stream().map(key -> "RPUSH " + key + elements).toArray(String[]::new));
+
+    assertThat(client.sendPipeline("DBSIZE", "FLUSHDB", "DBSIZE"))
+        .containsExactly("1000", "OK", "0");
+  }
+
+  /** BullMQ adds a flow with one such call for each child. */
+  @Test
+  @ExpectedToFail(
+      value = "Each EVALSHA is replaced by its source, and counts with that size",
+      withExceptions = AssertionError.class)
+  void transactionCallsALargeScript1000Times() throws Exception {
+    TextConnection client = connect(startCluster().startGateway("--timeout=1m"));
+    String digest = client.call("SCRIPT LOAD return(1)--" + "x".repeat(22 << 10));
+    client.call("MULTI");
+    client.sendPipeline(
+        Collections.nCopies(1_000, "EVALSHA " + digest + " 1 a").toArray(String[]::new));
+
+    assertThat(client.call("EXEC")).startsWith("[1, 1, ");
+  }
+
+  /** Celery subscribes to one channel for each task of a group. */
+  @Test
+  @ExpectedToFail(
+      value = "Subscriptions share the fixed 8 MiB of a connection's requests",
+      withExceptions = AssertionError.class)
+  void connectionSubscribesTo25000Channels() throws Exception {
+    TextConnection client = connect(startCluster().startGateway());
+
+    assertThat(client.call("SUBSCRIBE " + String.join(" ", listKeys(25_000))))
+        .startsWith("[subscribe, ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each group applies the limit to its own first hits, before the merge",
+      withExceptions = AssertionError.class)
+  void pageOfSmallHitsIsNotRefusedForLargeRecordsBehindIt() throws Exception {
+    TextConnection client = connect(startCluster().startGateway("--timeout=1m"));
+    client.call("FT.CREATE orders SCHEMA rank NUMERIC");
+    String note = "n".repeat(7 << 20);
+    for (int number = 0; number < 5; number++) {
+      client.call("HSET {a}" + number + " rank 1");
+      client.call("HSET {b}" + number + " rank 2 note " + note);
+    }
+
+    assertThat(client.call("FT.SEARCH orders * SORTBY rank LIMIT 0 5")).startsWith("[10, {a}");
   }
 
   private static void checkStandaloneHandshake(TextConnection client) throws IOException {

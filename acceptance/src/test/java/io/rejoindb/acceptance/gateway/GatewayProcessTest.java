@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway's users, limits and stop. Key {@code b} is in group 0, and {@code a} in group 1. */
 class GatewayProcessTest {
@@ -338,6 +339,62 @@ class GatewayProcessTest {
     cluster.startAll();
     gateway.waitForEvent("RELOADED", LocalCluster.TIMEOUT);
     assertThat(incrementWithTls(gateway, tlsDirectory)).isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A gateway reads the TLS settings only at its start",
+      withExceptions = AssertionError.class)
+  void gatewayServesAfterTheReplicasHaveEnabledTls() throws Exception {
+    ExternalPrograms.requireOnPath("redis-cli");
+    LocalCluster cluster = clusters.create(createLayout(1), 0, Map.of("tls.transitional", true));
+    Path tlsDirectory = cluster.getOptions().directory().resolve("tls");
+    TestCertificates.writeFiles(tlsDirectory);
+    ServerProcess gateway = clusters.start(cluster).startGateway("--timeout=3s");
+    Path file = cluster.getConfig().getFile();
+    Files.writeString(
+        file, Files.readString(file).replace("transitional = true", "enabled = true"));
+
+    cluster.killAll();
+    cluster.startAll();
+    for (ServerProcess member : cluster.getAllProcesses()) {
+      member.waitForEvent("PROVEN", LocalCluster.TIMEOUT);
+    }
+
+    assertThat(incrementWithTls(gateway, tlsDirectory)).isEqualTo("1");
+  }
+
+  /** Each event loop needs three descriptors, a client's, and four for the two leaders. */
+  @Test
+  @ExpectedToFail(
+      value = "The descriptor budget has no share for connections to the replicas",
+      withExceptions = AssertionError.class)
+  void gatewayServesItsAdmittedClientsOrRefusesALowDescriptorLimit() throws Exception {
+    Launcher launcher =
+        Launchers.createWithSetup(
+            clusters.createDirectory(), "{ [ \"$1\" != gateway ] || ulimit -n 256; }");
+    LocalCluster cluster = startCluster(2, launcher);
+    ServerProcess gateway;
+    try {
+      gateway = cluster.startGateway("--threads=32", "--timeout=3s");
+    } catch (IOException refusal) {
+      if (String.valueOf(refusal.getMessage()).contains("descriptors")) {
+        return;
+      }
+      throw refusal;
+    }
+    List<TextConnection> clients = new ArrayList<>();
+    while (clients.size() < 32) {
+      clients.add(connect(gateway));
+      clients.getLast().call("PING");
+    }
+
+    for (TextConnection client : clients) {
+      for (String version : List.of("2", "3")) {
+        client.call("HELLO " + version);
+        assertThat(client.call("MSET a 1 b 1")).isEqualTo("OK");
+      }
+    }
   }
 
   @Test

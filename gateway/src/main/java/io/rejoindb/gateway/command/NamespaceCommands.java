@@ -156,8 +156,13 @@ final class NamespaceCommands {
     void onPage(List<Reply> keys) {
       if (keys.isEmpty()) {
         continueScan();
-        return;
+      } else {
+        deleteKeys(keys, this::continueScan);
       }
+    }
+
+    /** A {@code DEL} beyond the limit on written bytes has no effect, and is split in halves. */
+    private void deleteKeys(List<Reply> keys, Runnable onEnded) {
       byte[][] words =
           Stream.concat(
                   Stream.of(encodeWord("DEL")),
@@ -168,9 +173,22 @@ final class NamespaceCommands {
           SlotCommand.Kind.UNBATCHED_WRITE,
           words,
           reply -> {
-            outcome.recordReply(reply, /* isWrite= */ true);
-            continueScan();
+            if (keys.size() > 1
+                && reply instanceof Reply.SimpleError error
+                && error.code().equals("ERR")) {
+              deleteHalves(keys, onEnded);
+            } else if (outcome.recordReply(reply, /* isWrite= */ true)) {
+              onEnded.run();
+            } else {
+              continueScan();
+            }
           });
+    }
+
+    private void deleteHalves(List<Reply> keys, Runnable onEnded) {
+      int middle = keys.size() / 2;
+      deleteKeys(
+          keys.subList(0, middle), () -> deleteKeys(keys.subList(middle, keys.size()), onEnded));
     }
 
     @Override
