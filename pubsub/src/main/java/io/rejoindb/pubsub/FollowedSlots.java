@@ -2,7 +2,7 @@ package io.rejoindb.pubsub;
 
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.SlotClaim;
+import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.resp.HashSlots;
 import java.util.BitSet;
 import java.util.List;
@@ -26,7 +26,7 @@ final class FollowedSlots {
     slots.or(newSlots);
     MessageStart.Claims claims = start.claims();
     lacksEpochs |= claims == null && !newSlots.isEmpty();
-    for (SlotClaim claim : claims == null ? List.<SlotClaim>of() : claims.served()) {
+    for (LoggedClaim claim : claims == null ? List.<LoggedClaim>of() : claims.served()) {
       newSlots.get(claim.firstSlot(), claim.lastSlot() + 1).stream()
           .forEach(offset -> firstEpochs[claim.firstSlot() + offset] = claim.epoch());
     }
@@ -60,7 +60,7 @@ final class FollowedSlots {
           : start.committedIndex();
     }
     long startIndex = start.committedIndex();
-    for (SlotClaim claim : claims.all()) {
+    for (LoggedClaim claim : claims.all()) {
       if (!selectClaimedSlots(claim).isEmpty()) {
         startIndex = Math.min(startIndex, claim.index());
       }
@@ -82,7 +82,7 @@ final class FollowedSlots {
     return unclaimedSlots.isEmpty();
   }
 
-  private BitSet selectClaimedSlots(SlotClaim claim) {
+  private BitSet selectClaimedSlots(LoggedClaim claim) {
     return selectSlotsBefore(claim.firstSlot(), claim.lastSlot(), claim.epoch());
   }
 

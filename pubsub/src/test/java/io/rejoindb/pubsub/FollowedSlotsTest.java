@@ -3,7 +3,7 @@ package io.rejoindb.pubsub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.SlotClaim;
+import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.resp.Reply;
 import java.util.BitSet;
 import java.util.List;
@@ -54,10 +54,10 @@ class FollowedSlotsTest {
   }
 
   private static MessageStart createStart(BitSet servedSlots, String claimList) {
-    List<SlotClaim> claims =
+    List<LoggedClaim> claims =
         Stream.of(claimList.split(" ", -1))
             .map(claim -> Stream.of(claim.split(":", -1)).mapToInt(Integer::parseInt).toArray())
-            .map(numbers -> new SlotClaim(numbers[0], numbers[0], numbers[1], numbers[2]))
+            .map(numbers -> new LoggedClaim(numbers[0], numbers[0], numbers[1], numbers[2]))
             .toList();
     MessageStart.Claims groupClaims =
         new MessageStart.Claims(servedSlots.isEmpty() ? List.of() : claims, claims);

@@ -35,26 +35,17 @@ public record MessageBatch(
    */
   public record Handoff(int firstSlot, int lastSlot, int recipientId, long epoch) {
     Reply toReply() {
-      return encodeNumbers(firstSlot, lastSlot, recipientId, epoch);
+      return Reply.array(Reply.integer(firstSlot), Reply.integer(lastSlot), Reply.integer(recipientId), Reply.integer(epoch));
     }
 
     static Handoff parseReply(Reply reply) {
-      long[] numbers = parseNumbers(reply);
+      long[] numbers = ((Reply.Array) reply).elements().stream().mapToLong(each -> ((Reply.Int) each).value()).toArray();
       return new Handoff(
           (int) numbers[0],
           (int) numbers[1],
           (int) numbers[2],
           numbers.length > 3 ? numbers[3] : Long.MAX_VALUE);
     }
-  }
-
-  static Reply encodeNumbers(long... numbers) {
-    return Reply.array(LongStream.of(numbers).<Reply>mapToObj(Reply::integer).toList());
-  }
-
-  static long[] parseNumbers(Reply reply) {
-    return ((Reply.Array) reply)
-        .elements().stream().mapToLong(each -> ((Reply.Int) each).value()).toArray();
   }
 
   public Reply toReply() {

@@ -33,7 +33,7 @@ public record MessageStart(
    * @param served those of {@link #servedSlots}
    * @param all also its imports and releases, and all earlier claims that it knows
    */
-  public record Claims(List<SlotClaim> served, List<SlotClaim> all) {}
+  public record Claims(List<LoggedClaim> served, List<LoggedClaim> all) {}
 
   public Reply toReply() {
     return Reply.array(
@@ -42,8 +42,8 @@ public record MessageStart(
         Reply.bulk(SlotRanges.formatSlots(servedSlots)),
         Reply.integer(committedIndex),
         Reply.integer(earlierIndex),
-        SlotClaim.encodeClaims(requireNonNull(claims).served),
-        SlotClaim.encodeClaims(claims.all));
+        LoggedClaim.encodeClaims(requireNonNull(claims).served),
+        LoggedClaim.encodeClaims(claims.all));
   }
 
   public static MessageStart parseReply(Reply reply) {
@@ -57,7 +57,7 @@ public record MessageStart(
         fields.size() == FIRST_CLAIMS_FIELD
             ? null
             : new Claims(
-                SlotClaim.parseClaims(fields.get(FIRST_CLAIMS_FIELD)),
-                SlotClaim.parseClaims(fields.get(FIRST_CLAIMS_FIELD + 1))));
+                LoggedClaim.parseClaims(fields.get(FIRST_CLAIMS_FIELD)),
+                LoggedClaim.parseClaims(fields.get(FIRST_CLAIMS_FIELD + 1))));
   }
 }

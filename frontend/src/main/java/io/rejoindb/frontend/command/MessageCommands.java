@@ -118,7 +118,7 @@ final class MessageCommands {
             client.getContext().topology().getOwnGroup().value(),
             state.getHistory().id().toString(),
             listServedSlots(ownership),
-            committedIndex,
+            log.extendIndex(committedIndex, ownership),
             log.findIndexBefore(ageNanos),
             log.listClaims(ownership, CommittedState.listServedRanges(ownership)))
         .toReply();
@@ -135,15 +135,12 @@ final class MessageCommands {
     // Read first, so that the committed index covers the loss of a slot.
     BitSet servedSlots = listServedSlots(state.findOwnership());
     long committedIndex = state.getIndex().value();
-    if (arguments.getLong(5) > committedIndex) {
+    MessageLog log = client.getContext().requests().getMessageLog();
+    if (arguments.getLong(5) > Math.max(committedIndex, log.getAppliedIndex())) {
       return NOT_READY;
     }
     MessageLog.Messages read =
-        client
-            .getContext()
-            .requests()
-            .getMessageLog()
-            .readMessages(
+        log.readMessages(
                 arguments.getLong(5),
                 arguments.getBytes(6),
                 client.getSession().getId(),

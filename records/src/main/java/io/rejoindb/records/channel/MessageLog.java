@@ -1,11 +1,12 @@
 package io.rejoindb.records.channel;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.channel.ChannelMessage;
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.SlotClaim;
+import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
@@ -46,7 +47,7 @@ public final class MessageLog {
   /** By the id of their connection. Each runs once. */
   private final Map<Long, Runnable> waiters = new LinkedHashMap<>();
 
-  private List<SlotAssignment> assignments = List.of();
+  private SlotOwnership appliedOwnership = SlotOwnership.createInitial(List.of());
   private long sizeBytes;
   private long appliedIndex = -1;
 
@@ -81,7 +82,7 @@ public final class MessageLog {
       startIndex = index;
       startNanos = clock.getAsLong();
       startOwnership = OwnershipRows.readOwnership(rows, List.of());
-      assignments = startOwnership.assignments();
+      appliedOwnership = startOwnership;
     }
   }
 
@@ -124,16 +125,30 @@ public final class MessageLog {
         : MessageStart.UNKNOWN_INDEX;
   }
 
+  public synchronized long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  /**
+   * Returns the highest index at which the group is known to have the assignments of {@code
+   * ownership}, which it has at {@code index}. A session's index omits the entries of the core.
+   */
+  public synchronized long extendIndex(long index, SlotOwnership ownership) {
+    return ownership.assignments().equals(appliedOwnership.assignments())
+        ? Math.max(index, appliedIndex)
+        : index;
+  }
+
   /** Returns where the group's claims begin. {@code committed} may be ahead of this log. */
   public synchronized MessageStart.Claims listClaims(
       SlotOwnership committed, List<SlotAssignment> servedRanges) {
-    List<SlotClaim> claims = createClaims(startOwnership.assignments(), MessageStart.UNKNOWN_INDEX);
+    List<LoggedClaim> claims = createClaims(startOwnership.assignments(), MessageStart.UNKNOWN_INDEX);
     entriesByIndex.forEach((index, entry) -> {
       if (!entry.addedAssignments.isEmpty()) {
         claims.addAll(createClaims(entry.addedAssignments, index - 1));
       }
     });
-    claims.addAll(createClaims(committed.assignments(), appliedIndex));
+    claims.addAll(createClaims(listAddedAssignments(appliedOwnership, committed), appliedIndex));
     for (SlotMove move : committed.moves()) {
       if (move.isImport()) {
         move.slots()
@@ -144,14 +159,14 @@ public final class MessageLog {
     return new MessageStart.Claims(createClaims(servedRanges, appliedIndex), claims);
   }
 
-  private static List<SlotClaim> createClaims(List<SlotAssignment> assignments, long index) {
+  private static List<LoggedClaim> createClaims(List<SlotAssignment> assignments, long index) {
     return assignments.stream()
         .map(each -> createClaim(each.slots(), each.epoch(), index))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static SlotClaim createClaim(SlotRange slots, SlotEpoch epoch, long index) {
-    return new SlotClaim(slots.first(), slots.last(), epoch.toLong(), index);
+  private static LoggedClaim createClaim(SlotRange slots, SlotEpoch epoch, long index) {
+    return new LoggedClaim(slots.first(), slots.last(), epoch.toLong(), index);
   }
 
   /**
@@ -190,7 +205,7 @@ public final class MessageLog {
     waiters.remove(connectionId);
   }
 
-  /** Returns the assignments that {@code entry} adds, and the rests of those that it splits. */
+  /** Returns the assignments that {@code entry} adds. */
   private List<SlotAssignment> takeAssignments(DataEntry entry) {
     byte[] row =
         EntryPayload.isGroupUpdate(entry.payload())
@@ -199,10 +214,22 @@ public final class MessageLog {
     if (row == null) {
       return List.of();
     }
-    Set<SlotAssignment> earlierAssignments = Set.copyOf(assignments);
-    assignments =
-        Decoder.decode(ByteBuffer.wrap(row), OwnershipRows::decodeOwnership).assignments();
-    return assignments.stream().filter(each -> !earlierAssignments.contains(each)).toList();
+    SlotOwnership earlier = appliedOwnership;
+    appliedOwnership = Decoder.decode(ByteBuffer.wrap(row), OwnershipRows::decodeOwnership);
+    return listAddedAssignments(earlier, appliedOwnership);
+  }
+
+  /** Omits the rests of split ranges, which keep their epochs. */
+  private static List<SlotAssignment> listAddedAssignments(SlotOwnership earlier, SlotOwnership later) {
+    return later.assignments().stream()
+        .filter(each -> {
+          SlotAssignment old = earlier.findAssignment(each.slots().first());
+          return old == null
+              || old.slots().last() < each.slots().last()
+              || !old.epoch().equals(each.epoch())
+              || !Objects.equals(old.recipient(), each.recipient());
+        })
+        .toList();
   }
 
   private static void addHandoffs(
