@@ -20,4 +20,4 @@ Another guess was that every version with a probe is safe; the sources refuted i
 
 **Cost.** The gateway knows one library's scripts. The renewal is not atomic across locks, which it need not be. A Redisson whose keys are split in other scripts still gets `CROSSSLOT`, as an exception.
 
-**Test.** `SequencerTest.renewalOfLocksRunsInTheSlotOfEach`, with stand-ins for the scripts. Redisson itself is in no test of the project.
+**Test.** `SequencerTest.renewalOfLocksRunsInTheSlotOfEach`, with stand-ins for the scripts. Redisson itself is in no test of the project. In one run outside it, versions 3.50, 4.7 and 4.9 each kept 12 plain, read, write and fair locks for two and a half leases.

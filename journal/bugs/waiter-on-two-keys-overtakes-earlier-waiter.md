@@ -13,3 +13,4 @@ Waking a deferred waiter at each change of the other key was rejected: thousands
 **Cost.** A deferred waiter can be served 50 ms late. A gateway of 0.3.0 defers it for up to 1 s, and does not omit keys.
 
 **Test.** `BlockingLoad.checkWaitersOnTwoKeys`, with a mutant of each part in `BlockingMutationTest`; `BlockingCallTest`.
+Of 5,072 seeds from 100,000, six failed a check of the waiters' order or delay, and one of them, 100681, this check. There the gateway sent the pushes three times, which suggests that its connection to the leader had closed, and the first waiter had lost its position with it. That is not confirmed.

@@ -1,8 +1,8 @@
 package io.rejoindb.pubsub;
 
+import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.resp.HashSlots;
 import java.util.BitSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.rejoindb.pubsub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.commands.channel.MessageStart;
 import io.rejoindb.commands.channel.LoggedClaim;
+import io.rejoindb.commands.channel.MessageStart;
 import io.rejoindb.resp.Reply;
 import java.util.BitSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.rejoindb.commands.channel;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import io.rejoindb.resp.Reply;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,8 +27,10 @@ public record LoggedClaim(int firstSlot, int lastSlot, long epoch, long index) {
 
   static List<LoggedClaim> parseClaims(Reply reply) {
     List<LoggedClaim> claims = new ArrayList<>();
-    for (ByteBuffer bytes = ByteBuffer.wrap(((Reply.Bulk) reply).toBytes()); bytes.hasRemaining(); ) {
-      claims.add(new LoggedClaim(bytes.getShort(), bytes.getShort(), bytes.getLong(), bytes.getLong()));
+    for (ByteBuffer bytes = ByteBuffer.wrap(((Reply.Bulk) reply).toBytes());
+        bytes.hasRemaining(); ) {
+      claims.add(
+          new LoggedClaim(bytes.getShort(), bytes.getShort(), bytes.getLong(), bytes.getLong()));
     }
     return claims;
   }

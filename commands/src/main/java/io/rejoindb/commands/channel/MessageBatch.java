@@ -5,7 +5,6 @@ import io.rejoindb.resp.feed.SlotRanges;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * The reply to {@code RJ.MESSAGES READ}.
@@ -35,11 +34,17 @@ public record MessageBatch(
    */
   public record Handoff(int firstSlot, int lastSlot, int recipientId, long epoch) {
     Reply toReply() {
-      return Reply.array(Reply.integer(firstSlot), Reply.integer(lastSlot), Reply.integer(recipientId), Reply.integer(epoch));
+      return Reply.array(
+          Reply.integer(firstSlot),
+          Reply.integer(lastSlot),
+          Reply.integer(recipientId),
+          Reply.integer(epoch));
     }
 
     static Handoff parseReply(Reply reply) {
-      long[] numbers = ((Reply.Array) reply).elements().stream().mapToLong(each -> ((Reply.Int) each).value()).toArray();
+      long[] numbers =
+          ((Reply.Array) reply)
+              .elements().stream().mapToLong(each -> ((Reply.Int) each).value()).toArray();
       return new Handoff(
           (int) numbers[0],
           (int) numbers[1],

@@ -141,10 +141,10 @@ final class MessageCommands {
     }
     MessageLog.Messages read =
         log.readMessages(
-                arguments.getLong(5),
-                arguments.getBytes(6),
-                client.getSession().getId(),
-                client.createWaker(arguments.getBytes(7)));
+            arguments.getLong(5),
+            arguments.getBytes(6),
+            client.getSession().getId(),
+            client.createWaker(arguments.getBytes(7)));
     return read == null
         ? GAP
         : new MessageBatch(

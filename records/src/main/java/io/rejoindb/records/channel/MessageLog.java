@@ -1,12 +1,11 @@
 package io.rejoindb.records.channel;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.channel.ChannelMessage;
+import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.commands.channel.MessageBatch;
 import io.rejoindb.commands.channel.MessageStart;
-import io.rejoindb.commands.channel.LoggedClaim;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
@@ -26,7 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -142,7 +141,8 @@ public final class MessageLog {
   /** Returns where the group's claims begin. {@code committed} may be ahead of this log. */
   public synchronized MessageStart.Claims listClaims(
       SlotOwnership committed, List<SlotAssignment> servedRanges) {
-    List<LoggedClaim> claims = createClaims(startOwnership.assignments(), MessageStart.UNKNOWN_INDEX);
+    List<LoggedClaim> claims =
+        createClaims(startOwnership.assignments(), MessageStart.UNKNOWN_INDEX);
     entriesByIndex.forEach((index, entry) -> {
       if (!entry.addedAssignments.isEmpty()) {
         claims.addAll(createClaims(entry.addedAssignments, index - 1));
@@ -220,7 +220,8 @@ public final class MessageLog {
   }
 
   /** Omits the rests of split ranges, which keep their epochs. */
-  private static List<SlotAssignment> listAddedAssignments(SlotOwnership earlier, SlotOwnership later) {
+  private static List<SlotAssignment> listAddedAssignments(
+      SlotOwnership earlier, SlotOwnership later) {
     return later.assignments().stream()
         .filter(each -> {
           SlotAssignment old = earlier.findAssignment(each.slots().first());
