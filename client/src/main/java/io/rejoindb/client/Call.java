@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.TokenErrors;
 import java.lang.System.Logger.Level;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -294,16 +295,18 @@ final class Call<T> implements Request {
         complete(target -> target.onFailure(new TokenReusedException(command)));
       }
       default -> {
-        hasAmbiguousAttempt &= !isResultOfEveryAttempt(error);
+        Reply.SimpleError stored = TokenErrors.findMarkedError(error);
+        hasAmbiguousAttempt &= stored == null && !isResultOfEveryAttempt(error);
         recordAnswer();
-        fail(new ErrorReplyException(error));
+        fail(new ErrorReplyException(stored == null ? error : stored));
       }
     }
   }
 
   /**
    * Returns whether {@code error} is the result of the token's only run, or one that the request
-   * gets from any server. Another leader may know other commands, or other users.
+   * gets from any server. Another leader may know other commands, or other users. A replica of
+   * 0.3.0 marks no result.
    */
   private static boolean isResultOfEveryAttempt(Reply.SimpleError error) {
     return switch (error.code()) {

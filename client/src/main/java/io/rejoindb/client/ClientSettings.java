@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isProxy whether the calls are those of unrelated clients. The caller then applies
  *     backpressure, so that none is refused for load.
+ * @param usesRollbackProofs whether a group stores a loss that a watermark shows, and is refused
+ *     while it stores one
  */
 record ClientSettings(
     Supplier<? extends Collection<String>> seedSupplier,
@@ -21,7 +23,8 @@ record ClientSettings(
     int maxQueuedCalls,
     boolean isProxy,
     RespVersion version,
-    long maxReplyBytes) {
+    long maxReplyBytes,
+    boolean usesRollbackProofs) {
 
   /** Half the server's default token window, so that no retry outlives its token. */
   static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
@@ -40,7 +43,8 @@ record ClientSettings(
         maxQueuedCalls,
         false,
         RespVersion.RESP2,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        false);
   }
 
   static Duration checkTimeout(Duration timeout) {

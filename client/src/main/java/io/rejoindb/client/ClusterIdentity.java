@@ -2,6 +2,7 @@ package io.rejoindb.client;
 
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
+import io.rejoindb.resp.TokenErrors;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -107,10 +108,14 @@ final class ClusterIdentity {
             "group-redirects",
             "feed-progress",
             "elapsed-time",
-            "watermark-push");
+            "watermark-push",
+            TokenErrors.CAPABILITY);
     if (settings.isProxy()) {
       capabilities.add("multiplexed");
       capabilities.add("wait-key-indexes");
+    }
+    if (settings.usesRollbackProofs()) {
+      capabilities.add("rollback-proofs");
     }
     return settings.version() == RespVersion.RESP2
         ? List.of(createSessionRequest(groupId), capabilities.toArray())

@@ -187,7 +187,7 @@ public final class Command<T> {
     if (target != null) {
       return SlotKeys.getKey(target.slot);
     }
-    if (arguments.length < 2) {
+    if (arguments.length < 2 || CommandTraits.spansGroup(arguments)) {
       throw new IllegalArgumentException(this + " has no key, and needs withSlot");
     }
     byte[] key = CommandTraits.findFirstKey(arguments);

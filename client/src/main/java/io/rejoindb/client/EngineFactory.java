@@ -37,6 +37,22 @@ public final class EngineFactory implements AutoCloseable {
       byte @Nullable [] password,
       RespVersion version,
       long maxReplyBytes) {
+    return createEngine(host, user, password, version, maxReplyBytes, false);
+  }
+
+  /**
+   * Like the other overload.
+   *
+   * @param usesRollbackProofs whether a loss that a watermark shows is stored by its group, which
+   *     then replies {@code ROLLEDBACK} to all such engines until it gets {@code RJ.ACCEPTLOSS}
+   */
+  public RoutingEngine createEngine(
+      EngineHost host,
+      String user,
+      byte @Nullable [] password,
+      RespVersion version,
+      long maxReplyBytes,
+      boolean usesRollbackProofs) {
     ClientSettings engineSettings =
         new ClientSettings(
             settings.seedSupplier(),
@@ -48,7 +64,8 @@ public final class EngineFactory implements AutoCloseable {
             /* maxQueuedCalls= */ Integer.MAX_VALUE,
             /* isProxy= */ true,
             version,
-            maxReplyBytes);
+            maxReplyBytes,
+            usesRollbackProofs);
     return new RoutingEngine(new IoContext(host, engineSettings, identity));
   }
 

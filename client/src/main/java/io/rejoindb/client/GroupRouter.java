@@ -22,6 +22,9 @@ final class GroupRouter implements LeaderSearch.Listener {
   private static final int MAX_BACKOFF_SHIFT = 8;
   private static final int MAX_OVERLOAD_RETRIES = 1024;
 
+  /** Longer than an election. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final LoadShedder shedder;
   final SlotRouter slotRouter;
 
@@ -48,6 +51,12 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
+
+  /** The last success, or the last time at which no call was pending. */
+  private long progressNanos;
+
+  private boolean hasProgressed;
+  private boolean isStalled;
   private long nextProbeNanos;
   private int seenClearCount;
 
@@ -67,6 +76,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     this.tokens = new TokenGenerator(context.host().createUniqueId());
     this.slowCallTokens = new TokenGenerator(context.host().createUniqueId());
     this.nextProbeNanos = context.getNanos();
+    this.progressNanos = nextProbeNanos;
     this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
   }
 
@@ -112,6 +122,7 @@ final class GroupRouter implements LeaderSearch.Listener {
 
   void route(Call<?> call) {
     call.setRouter(this);
+    hasProgressed |= !isTickNeeded;
     isTickNeeded = true;
     renewSessionsIfCleared();
     ServerAddress current = leader;
@@ -179,7 +190,13 @@ final class GroupRouter implements LeaderSearch.Listener {
         || (!shedder.isShedding() && inBackoff.getSize() < MAX_OVERLOAD_RETRIES);
   }
 
+  /** Returns whether calls have been pending for a second, and none has succeeded. */
+  boolean isStalled() {
+    return isStalled;
+  }
+
   void onCallSucceeded(ServerAddress source) {
+    hasProgressed = true;
     isLeaderConfirmed = isLeaderConfirmed || source.equals(leader);
     if (search != null && source.equals(leader)) {
       context.probeDelay().recordNeedlessProbe(context.getNanos());
@@ -279,6 +296,9 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Runs the timers, and returns whether they must run again even if no new call arrives. */
   boolean runTick(long nowNanos) {
     isTickNeeded = isTickNeeded && checkConnections(nowNanos);
+    progressNanos = hasProgressed || !isTickNeeded ? nowNanos : progressNanos;
+    hasProgressed = false;
+    isStalled = nowNanos - progressNanos >= STALL_NANOS;
     if (context.settings().isProxy()) {
       return isTickNeeded;
     }

@@ -151,6 +151,10 @@ public final class Indexes {
               call.accept(new SearchRouter(transport, "", onFailure), future::complete);
             } catch (SearchException failure) {
               onFailure.accept(failure.toReply());
+            } catch (RuntimeException failure) {
+              // An invalid argument, such as null. No request has been sent.
+              future.completeExceptionally(
+                  new NotAppliedException("the call is invalid: " + failure, failure));
             }
           });
     } catch (RejectedExecutionException stopped) {

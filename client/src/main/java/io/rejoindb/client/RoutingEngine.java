@@ -115,6 +115,13 @@ public final class RoutingEngine {
     return tracker.hasTopology() ? tracker.getRouter(slot).getGroupId() : UNKNOWN_GROUP;
   }
 
+  /**
+   * Returns whether the presumed owner of {@code slot} has answered no pending call for a second.
+   */
+  public boolean isGroupStalled(int slot) {
+    return tracker.hasTopology() && tracker.getRouter(slot).isStalled();
+  }
+
   /** Starts to load the slot map, unless a load has started recently. Calls do so as needed. */
   public void requestTopology() {
     if (!isClosed) {

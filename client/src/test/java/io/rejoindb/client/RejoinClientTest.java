@@ -99,6 +99,20 @@ class RejoinClientTest {
   }
 
   @Test
+  void commandOnAllKeysNeedsASlot() {
+    assertThatThrownBy(() -> client.execute(Command.read(Arguments.encodeAll("KEYS", "*"))))
+        .hasMessageContaining("needs withSlot");
+  }
+
+  @Test
+  void searchWithANullParameterFails() {
+    Search search = Search.of("orders", "@customer:{$name}").withParameter("name", (String) null);
+
+    assertThatThrownBy(() -> client.getIndexes().search(search))
+        .isInstanceOf(NotAppliedException.class);
+  }
+
+  @Test
   void setConfirmsNoReplyButOk() {
     first.script.add(Reply.simpleString("QUEUED"));
 

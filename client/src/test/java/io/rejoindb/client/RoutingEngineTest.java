@@ -84,6 +84,14 @@ class RoutingEngineTest {
   }
 
   @Test
+  void markedErrorOfAnAmbiguousAttemptIsTheResultWhateverItsCode() {
+    server.script.addAll(
+        List.of(FakeServer.DISCONNECT, Reply.error("TOKENRESULT BUSYGROUP exists")));
+
+    assertThat(submit(true, "XGROUP", "key").join()).isEqualTo(Reply.error("BUSYGROUP exists"));
+  }
+
+  @Test
   void leaderWithoutTheCommandLeavesAnAmbiguousAttemptUnknown() {
     server.script.add(FakeServer.DISCONNECT);
     server.script.add(Reply.error("ERR 'NEW' is not a command that 'rj.once' can run"));

@@ -28,6 +28,7 @@ import io.rejoindb.records.routing.ForwardingStream;
 import io.rejoindb.records.routing.GroupRelay;
 import io.rejoindb.records.routing.RequestRouter;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.TokenErrors;
 import io.rejoindb.transport.NettyTaskLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -172,7 +173,13 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   @Override
   public @Nullable Reply finishReply(Exchange head, Reply reply) {
     Reply checked = head instanceof RecordExchange request ? request.checkReply(reply) : reply;
-    return checked == null ? null : pipelineOrder.finishReply(head, checked);
+    Reply finished = checked == null ? null : pipelineOrder.finishReply(head, checked);
+    return finished instanceof Reply.SimpleError error
+            && client.acceptsTokenErrors()
+            && head instanceof RecordExchange request
+            && request.getRequest().isTokenError(error)
+        ? TokenErrors.markError(error)
+        : finished;
   }
 
   @Override

@@ -194,6 +194,41 @@ class HandshakeTest extends FrontendTestBase {
         .containsExactly("OK", "nil");
   }
 
+  @ParameterizedTest
+  @CsvSource({"APPLICATION, -ROLLEDBACK", "READ_ONLY, nil"})
+  void rollbackThatAGatewayProvesIsRefusedToOthersUntilItIsAccepted(
+      AccessRole role, String expected) throws IOException {
+    startLeader();
+    String session = "RJ.SESSION " + server.config.getClusterId() + " 0";
+    String capability = "CLIENT CAPA rollback-proofs";
+    client.call("AUTH " + role.getUserName() + " " + getPassword(role));
+    String lostSession = session + " " + FakeReplica.HISTORY.id() + " 0 99";
+    assertThat(client.callAll(lostSession, capability, "GET b").getLast())
+        .startsWith("-ROLLEDBACK");
+
+    assertThat(server.connect().callAll(session, capability, "GET b").getLast())
+        .startsWith(expected);
+    assertThat(server.connect().callAll(session, "GET b").getLast()).isEqualTo("nil");
+
+    assertThat(client.call("RJ.ACCEPTLOSS")).startsWith("-NOPERM");
+    client.call("AUTH administrator " + getPassword(AccessRole.ADMINISTRATOR));
+    assertThat(client.call("RJ.ACCEPTLOSS")).isEqualTo("OK");
+    assertThat(client.callAll(session, "GET b").getLast()).isEqualTo("nil");
+  }
+
+  @Test
+  void marksOnlyTheErrorsThatATokenHasStored() throws IOException {
+    startLeader();
+    client.callAll("SET b text", "CLIENT CAPA token-results");
+    String write = "RJ.ONCE b token INCR b";
+
+    assertThat(client.callAll(write, write))
+        .allMatch(reply -> reply.startsWith("-TOKENRESULT ERR"));
+    assertThat(client.callAll("INCR b", "RJ.ONCE b other UNKNOWN b"))
+        .allMatch(reply -> reply.startsWith("-ERR"));
+    assertThat(server.connect().call(write)).startsWith("-ERR");
+  }
+
   @Test
   void refusesOnlyTheClientWhoseWatermarkIsAhead() throws IOException {
     startLeader();

@@ -41,7 +41,27 @@ class TimelineTest {
   }
 
   @Test
-  void markOfAForgottenWriterIsRefused() {
+  void markOfAnyEarlierWriterIsCheckedExactly() {
+    int keptEntryCount = group.replica.log.size();
+    writeInNewSession();
+    EntryMark lostMark = getTimeline().last();
+    group.rollBack(keptEntryCount);
+    writeInNewSession();
+    String cursor = writeAndRead(cluster.readBatch(group, "NOW").cursor());
+    EntryMark mark = getTimeline().last();
+
+    for (int count = 0; count < 2 * Timeline.MAX_EARLIER_WRITER_COUNT + 2; count++) {
+      writeInNewSession();
+      assertThat(getTimeline().contains(mark)).isTrue();
+      assertThat(getTimeline().contains(lostMark)).isFalse();
+    }
+
+    assertThat(cluster.readBatch(group, cursor).transactions()).isNotEmpty();
+  }
+
+  @Test
+  void markOfAWriterThatAnEarlierFormatHasForgottenIsRefused() {
+    group.startReplica(GroupFormat.V6);
     String cursor = writeAndRead(cluster.readBatch(group, "NOW").cursor());
     EntryMark mark = getTimeline().last();
     for (int count = 0; count < Timeline.MAX_EARLIER_WRITER_COUNT; count++) {

@@ -30,6 +30,8 @@ public final class CommandTraits {
           zrangestore zrem zremrangebylex zremrangebyrank zremrangebyscore zunionstore
           """);
 
+  private static final Set<String> GROUP_COMMANDS =
+      parseNames("dbsize flushall flushdb keys randomkey scan");
   private static final Set<String> WRITING_SCRIPTS = parseNames("eval evalsha rj.eval");
 
   private static final Set<String> CONNECTION_COMMANDS =
@@ -58,6 +60,11 @@ public final class CommandTraits {
     KeyLocator locator = KEY_LOCATORS.get(decodeName(words[0]));
     int index = locator == null ? 1 : locator.findKeyIndex(words);
     return index < words.length ? words[index] : null;
+  }
+
+  /** Returns whether the command covers all keys of the one group that gets it. */
+  public static boolean spansGroup(byte[][] words) {
+    return GROUP_COMMANDS.contains(decodeName(words[0]));
   }
 
   /** Returns whether the command is a write for every user, unlike a script or {@code RJ.TXN}. */

@@ -10,6 +10,9 @@ import io.netty.buffer.Unpooled;
 public final class RespEncoder {
   static final int CRLF = ('\r' << 8) | '\n';
 
+  /** In UTF-8 it stays below the limit of a decoder, which would close a shared connection. */
+  private static final int MAX_LINE_LENGTH = 20 << 10;
+
   private RespEncoder() {}
 
   /** Appends a request: an array of bulk strings. */
@@ -61,7 +64,8 @@ public final class RespEncoder {
 
   static void writeLine(ByteBuf out, char type, String text) {
     out.writeByte(type);
-    ByteBufUtil.writeUtf8(out, text.replace('\r', ' ').replace('\n', ' '));
+    String line = text.length() > MAX_LINE_LENGTH ? text.substring(0, MAX_LINE_LENGTH) : text;
+    ByteBufUtil.writeUtf8(out, line.replace('\r', ' ').replace('\n', ' '));
     out.writeShort(CRLF);
   }
 

@@ -162,6 +162,15 @@ class ReplyCodecTest {
   }
 
   @Test
+  void errorOfAnyLengthCanBeDecoded() {
+    byte[] encoded = encode(Reply.error("ERR " + "€".repeat(100_000)), RespVersion.RESP2);
+
+    assertThat(new ReplyDecoder().decode(Unpooled.wrappedBuffer(encoded)))
+        .asString()
+        .contains("ERR €");
+  }
+
+  @Test
   void rejectsDeepNesting() {
     ByteBuf input = Unpooled.copiedBuffer("*1\r\n".repeat(1000), UTF_8);
     ReplyDecoder decoder = new ReplyDecoder();

@@ -32,7 +32,9 @@ public enum MetadataRow {
   VERSION_TERM("t", 0),
   MIGRATION_POSITION("u", 0),
   ANNOUNCED_VERSION("v", 0),
-  TIMELINE("w", 0);
+  TIMELINE("w", 0),
+  TIMELINE_PAGE("wp", Integer.BYTES),
+  ROLLBACK_PROOF("wr", 0);
 
   private final String tag;
   private final int suffixLength;

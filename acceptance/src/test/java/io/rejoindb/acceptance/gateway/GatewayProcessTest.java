@@ -110,6 +110,13 @@ class GatewayProcessTest {
     cluster.waitUntilHealthy();
     assertThat(client.call("EXISTS b")).startsWith("ROLLEDBACK");
 
+    // Another gateway has no watermark, and another leader reads the proof from the log.
+    cluster.killAll();
+    cluster.startAll();
+    cluster.waitUntilHealthy();
+    assertThat(connect(cluster.startGateway("--timeout=1m")).call("EXISTS b"))
+        .startsWith("ROLLEDBACK");
+
     var secrets = cluster.getConfig().getSecrets();
     TextConnection operator = connect(gateway);
     operator.call("AUTH application " + secrets.readPassword(AccessRole.APPLICATION));
@@ -119,6 +126,7 @@ class GatewayProcessTest {
     assertThat(operator.call("RJ.ACCEPTLOSS")).isEqualTo("OK");
 
     assertThat(client.call("EXISTS b")).isEqualTo("0");
+    assertThat(connect(cluster.startGateway("--timeout=1m")).call("EXISTS b")).isEqualTo("0");
   }
 
   /** The first messages after the rollback have log indexes that the gateway has already read. */

@@ -14,6 +14,7 @@ import io.rejoindb.frontend.state.ClientState;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.frontend.state.LocalReplica;
 import io.rejoindb.frontend.state.WatermarkPusher;
+import io.rejoindb.records.execution.RollbackRecorder;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ final class SessionCommands {
       Reply.error(
           "NOTAPPLIED this connection's requests were forwarded; ask the leader for the watermark");
 
+  private static final int ACCEPTANCE_TIMEOUT_SECONDS = 3;
+
   private SessionCommands() {}
 
   static List<LocalCommand<ClientState>> createCommands() {
@@ -44,6 +48,9 @@ final class SessionCommands {
         LocalCommand.create(
             "multi", 1, Kind.TRANSACTION_CONTROL, (client, _) -> executeMulti(client)),
         LocalCommand.create("rj.elapsed", 2, Kind.NO_TRANSACTION, SessionCommands::executeElapsed),
+        new LocalCommand<ClientState>(
+                "rj.acceptloss", 1, Kind.NO_TRANSACTION, (client, _) -> executeAcceptLoss(client))
+            .requireAdministrator(),
         new LocalCommand<>(
             "rj.watermark", 1, Kind.NO_TRANSACTION, (client, _) -> executeWatermark(client)));
   }
@@ -90,6 +97,21 @@ final class SessionCommands {
         parts.length == 1
             ? EntryMark.NONE
             : new EntryMark(Long.parseLong(parts[1]), Long.parseLong(parts[2])));
+  }
+
+  /** Deletes the group's proof of a rollback. */
+  private static Exchange executeAcceptLoss(ClientState client) {
+    RollbackRecorder recorder = client.getContext().requests().findRollbackRecorder();
+    if (recorder == null) {
+      return Exchange.ofReply(Reply.error("NOTAPPLIED this replica does not lead its group"));
+    }
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    recorder.setError(null, () -> reply.complete(Reply.OK));
+    return Exchange.ofFutureReply(
+        reply.completeOnTimeout(
+            Reply.error("UNKNOWNOUTCOME the group has not committed the acceptance"),
+            ACCEPTANCE_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS));
   }
 
   private static Reply executeMulti(ClientState client) {

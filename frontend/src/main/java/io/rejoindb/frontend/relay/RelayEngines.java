@@ -42,7 +42,11 @@ public final class RelayEngines {
     return enginesByLoop.computeIfAbsent(
         loop,
         _ ->
-            new LoopEngines(current, current.createHost(loop, EpollSocketChannel.class), settings));
+            new LoopEngines(
+                current,
+                current.createHost(loop, EpollSocketChannel.class),
+                settings,
+                /* usesRollbackProofs= */ false));
   }
 
   public synchronized void closeRevokedEngines(PasswordHashes hashes) {

@@ -1,6 +1,7 @@
 package io.rejoindb.frontend.state;
 
 import io.rejoindb.commands.spec.BlockingCall;
+import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.command.CommandContext;
 import io.rejoindb.connection.session.ClientSession;
@@ -20,6 +21,7 @@ import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.routing.SessionCheck;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.TokenErrors;
 import io.rejoindb.topology.Topology;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -47,6 +49,7 @@ public final class ClientState
   private @Nullable WatermarkPusher watermarkPusher;
   private boolean followsStandby;
   private boolean acceptsFeedProgress;
+  private boolean acceptsTokenErrors;
   private boolean acceptsKeyIndexes;
   private boolean hasForwardedRequest;
   private boolean isReadingMessages;
@@ -119,6 +122,11 @@ public final class ClientState
       watermarkPusher = new WatermarkPusher(context);
       sequence.setShared();
     }
+    if (capabilities.contains("rollback-proofs")) {
+      // Anybody can invent a watermark, so only a user that may write can stop the gateways.
+      sessionCheck.enableStoredProof(session.findRole() != AccessRole.READ_ONLY);
+    }
+    acceptsTokenErrors |= capabilities.contains(TokenErrors.CAPABILITY);
     acceptsFeedProgress |= capabilities.contains("feed-progress");
     acceptsKeyIndexes |= capabilities.contains("wait-key-indexes");
   }
@@ -251,6 +259,10 @@ public final class ClientState
 
   public boolean acceptsKeyIndexes() {
     return acceptsKeyIndexes;
+  }
+
+  public boolean acceptsTokenErrors() {
+    return acceptsTokenErrors;
   }
 
   public boolean acceptsFeedProgress() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Distribution;
 import io.rejoindb.resp.CommandTraits;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -62,6 +63,8 @@ class CommandTraitsTest {
     if (spec.hasKeys()) {
       assertThat(CommandTraits.findFirstKey(words)).isSameAs(spec.findFirstKey(words));
     }
+    assertThat(CommandTraits.spansGroup(words))
+        .isEqualTo(!spec.hasKeys() && spec.getDistribution() != Distribution.INDEXES);
     assertThat(CommandTraits.isWrite(words)).isEqualTo(spec.isWrite() && !mayBeRead);
     assertThat(CommandTraits.isWritingScript(words[0]))
         .isEqualTo(spec.isWrite() && spec.hasFlag(CommandFlag.RUNS_SCRIPT));

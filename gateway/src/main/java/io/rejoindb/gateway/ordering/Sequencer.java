@@ -41,6 +41,16 @@ public final class Sequencer {
     /** Returns false while delivered replies wait for the socket. {@link #advance} follows. */
     boolean canAcceptReply();
 
+    /** Returns whether the requests take memory of the pool that all clients share. */
+    default boolean holdsPooledMemory() {
+      return false;
+    }
+
+    /** Returns whether that pool is over half full. */
+    default boolean isMemoryScarce() {
+      return false;
+    }
+
     /** Is called after replies were delivered. */
     void onProgress();
 
@@ -83,6 +93,9 @@ public final class Sequencer {
   /** Longer than a stalled client can keep memory that others wait for. */
   private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final String STALLED_GROUP_REASON =
+      "the group does not answer, and its requests fill the gateway's memory; retry later";
   private static final Reply STOPPED_WRITE =
       Failures.createNotApplied(
           "an earlier write of this connection has failed; send both again on a new connection");
@@ -144,6 +157,7 @@ public final class Sequencer {
   private long stallStartNanos;
 
   private boolean isStalled;
+  private boolean isStallCheckScheduled;
   private boolean hasInputEnded;
   private boolean isAdvancing;
   private boolean isAdvanceScheduled;
@@ -204,6 +218,7 @@ public final class Sequencer {
       isAdvancing = false;
     }
     budget.updateReservation();
+    scheduleStallCheck();
     if (hasDelivered) {
       isStalled = false;
       if (hasInputEnded) {
@@ -392,6 +407,8 @@ public final class Sequencer {
       answerFirstCommand(queue, CANCELED);
     } else if (isStoppedWrite(command)) {
       answerFirstCommand(queue, STOPPED_WRITE);
+    } else if (mustYieldMemory(queue)) {
+      answerFirstCommand(queue, OverloadErrors.createError(STALLED_GROUP_REASON));
     } else if (command.refusal != null) {
       answerFirstCommand(queue, command.refusal);
     } else if (queue.isFirstTooLarge()) {
@@ -404,6 +421,35 @@ public final class Sequencer {
     }
     requeue(queue);
     return true;
+  }
+
+  /** The requests for a group that is down must leave memory to those for the others. */
+  private boolean mustYieldMemory(SlotQueue queue) {
+    return queue.getUpstream().isGroupStalled(queue.slot)
+        && client.holdsPooledMemory()
+        && client.isMemoryScarce();
+  }
+
+  private void scheduleStallCheck() {
+    if (callCount > 0 && !isStallCheckScheduled && client.holdsPooledMemory()) {
+      isStallCheckScheduled = true;
+      scheduleTask(STALL_CHECK_INTERVAL_NANOS, this::cancelStalledCalls);
+    }
+  }
+
+  private void cancelStalledCalls() {
+    isStallCheckScheduled = false;
+    for (SlotQueue queue : List.copyOf(queuesBySlot.values())) {
+      Upstream.Call call = queue.call;
+      if (call != null && mustYieldMemory(queue)) {
+        endCall(queue);
+        finishCall(
+            queue,
+            call.cancel() && queue.hasSentWrite
+                ? Failures.createUnknownOutcome(STALLED_GROUP_REASON)
+                : OverloadErrors.createError(STALLED_GROUP_REASON));
+      }
+    }
   }
 
   private void stopWritesBehind(SlotCommand failed) {

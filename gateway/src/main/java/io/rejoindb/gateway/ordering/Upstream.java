@@ -27,4 +27,7 @@ public interface Upstream {
 
   /** Returns the presumed owner of {@code slot}, or -1. A wrong hint costs only time. */
   int findGroupHint(int slot);
+
+  /** Returns whether calls wait for the presumed owner of {@code slot}, and none succeeds. */
+  boolean isGroupStalled(int slot);
 }

@@ -90,7 +90,11 @@ final class Gateway {
       EventLoop loop = Channels.createEventLoop("gateway-" + index);
       enginesByLoop.put(
           loop,
-          new LoopEngines(factory, factory.createHost(loop, EpollSocketChannel.class), settings));
+          new LoopEngines(
+              factory,
+              factory.createHost(loop, EpollSocketChannel.class),
+              settings,
+              /* usesRollbackProofs= */ true));
     }
     context =
         new ConnectionContext(

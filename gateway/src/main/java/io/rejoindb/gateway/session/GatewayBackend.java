@@ -269,6 +269,10 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
     return engines.getEngine(session.findCredential(), session.getVersion());
   }
 
+  RoutingEngine getEngineWithoutProofs() {
+    return engines.getEngineWithoutProofs(session.findCredential());
+  }
+
   RequestPlanner getPlanner() {
     return planner;
   }
@@ -318,6 +322,16 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
     public boolean canAcceptReply() {
       connection.getReplies().encodeReadyReplies(connection.getLoop());
       return !connection.getReplies().isReplyStarted();
+    }
+
+    @Override
+    public boolean holdsPooledMemory() {
+      return session.getMemory().requests().exceedsAllowance();
+    }
+
+    @Override
+    public boolean isMemoryScarce() {
+      return connection.getContext().memoryBudget().isScarce();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.client.RoutingEngine;
 import io.rejoindb.commands.namespace.Namespace;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
@@ -8,6 +9,7 @@ import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
 import io.rejoindb.connection.command.LocalCommandTable;
 import io.rejoindb.connection.command.ServerReplies;
+import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.pubsub.SubscriptionCommands;
 import io.rejoindb.resp.Reply;
 import java.time.Instant;
@@ -40,7 +42,11 @@ final class GatewayCommands {
                           2,
                           LocalCommand.Kind.NO_TRANSACTION,
                           GatewayCommands::executeSelect),
-                      LocalCommand.create("rj.acceptloss", 1, GatewayCommands::executeAcceptLoss)
+                      new LocalCommand<GatewayBackend>(
+                              "rj.acceptloss",
+                              1,
+                              LocalCommand.Kind.NO_TRANSACTION,
+                              GatewayCommands::executeAcceptLoss)
                           .requireAdministrator(),
                       LocalCommand.create("cluster", -2, (_, _) -> NO_CLUSTER),
                       LocalCommand.create("asking", 1, (_, _) -> NO_CLUSTER),
@@ -74,9 +80,9 @@ final class GatewayCommands {
         arguments, Map.of("cluster-enabled", "no", "databases", Integer.toString(databaseCount)));
   }
 
-  private static Reply executeAcceptLoss(GatewayBackend client, LocalArguments arguments) {
-    client.getEngine().clearWatermarks();
-    return Reply.OK;
+  private static Exchange executeAcceptLoss(GatewayBackend client, LocalArguments arguments) {
+    RoutingEngine engine = client.getEngineWithoutProofs();
+    return Exchange.ofOrderedReply(() -> new LossAcceptance(engine).start());
   }
 
   private static Reply executeSelect(GatewayBackend client, LocalArguments arguments) {

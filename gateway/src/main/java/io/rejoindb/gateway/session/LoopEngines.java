@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * replies need no conversion.
  */
 public final class LoopEngines {
-  private record EngineKey(@Nullable Credential credential, RespVersion version) {}
+  private record EngineKey(
+      @Nullable Credential credential, RespVersion version, boolean usesRollbackProofs) {}
 
   private record EngineCall(CallHandle handle) implements Upstream.Call {
     @Override
@@ -47,6 +48,11 @@ public final class LoopEngines {
     }
 
     @Override
+    public boolean isGroupStalled(int slot) {
+      return engine.isGroupStalled(slot);
+    }
+
+    @Override
     public int findGroupHint(int slot) {
       return engine.findGroupHint(slot);
     }
@@ -55,21 +61,35 @@ public final class LoopEngines {
   private final EngineFactory factory;
   private final EngineHost host;
   private final long maxReplyBytes;
+  private final boolean usesRollbackProofs;
   private final CatalogCache catalogCache = new CatalogCache();
   private final Map<EngineKey, EngineUpstream> upstreams = new HashMap<>();
 
-  public LoopEngines(EngineFactory factory, EngineHost host, GatewaySettings settings) {
+  /** See {@link EngineFactory} for {@code usesRollbackProofs}. */
+  public LoopEngines(
+      EngineFactory factory,
+      EngineHost host,
+      GatewaySettings settings,
+      boolean usesRollbackProofs) {
+    this.usesRollbackProofs = usesRollbackProofs;
     this.factory = factory;
     this.host = host;
     maxReplyBytes = settings.sequencing().maxReplyBytes();
   }
 
   public Upstream getUpstream(@Nullable Credential credential, RespVersion version) {
-    return upstreams.computeIfAbsent(new EngineKey(credential, version), this::createUpstream);
+    return upstreams.computeIfAbsent(
+        new EngineKey(credential, version, usesRollbackProofs), this::createUpstream);
   }
 
   public RoutingEngine getEngine(@Nullable Credential credential, RespVersion version) {
     return ((EngineUpstream) getUpstream(credential, version)).engine;
+  }
+
+  /** Returns an engine that also reaches a group which stores the proof of a rollback. */
+  RoutingEngine getEngineWithoutProofs(@Nullable Credential credential) {
+    EngineKey key = new EngineKey(credential, RespVersion.RESP2, false);
+    return upstreams.computeIfAbsent(key, this::createUpstream).engine;
   }
 
   CatalogCache getCatalogCache() {
@@ -102,6 +122,7 @@ public final class LoopEngines {
             credential == null ? "" : credential.getUserName(),
             credential == null ? null : credential.getPassword(),
             key.version,
-            maxReplyBytes));
+            maxReplyBytes,
+            key.usesRollbackProofs));
   }
 }

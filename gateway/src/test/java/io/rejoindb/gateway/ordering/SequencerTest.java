@@ -326,6 +326,21 @@ class SequencerTest {
   }
 
   @Test
+  void onlyTheRequestsForAStalledGroupYieldScarceMemory() {
+    environment.isMemoryScarce = true;
+    sendPipeline("INCR b", "INCR a");
+
+    environment.stalledGroup = 0;
+    passTime(TimeUnit.SECONDS.toNanos(1));
+    sendPipeline("GET b");
+
+    assertThat(listCalls()).containsExactly("INCR a");
+    answerCall("INCR a", ONE);
+    assertThat(replies).extracting(Failures::isFailure).containsExactly(true, false, true);
+    assertThat(replies.getFirst()).matches(Failures::isUnknownOutcome);
+  }
+
+  @Test
   void readThatGetsNoMemoryFailsAfterATimeout() {
     var _ = exhaustBudget();
     sendPipeline("GET a");
@@ -535,6 +550,8 @@ class SequencerTest {
     final Queue<Runnable> tasks = new ArrayDeque<>();
     boolean canAcceptReply = true;
     boolean isEncodingReplies = true;
+    boolean isMemoryScarce;
+    int stalledGroup = -1;
     long nanos;
 
     /** A call is named by its words, without the routing key of a batch. */
@@ -565,6 +582,21 @@ class SequencerTest {
           return startCall("again " + call, isWrite, nextCallback);
         }
       };
+    }
+
+    @Override
+    public boolean isGroupStalled(int slot) {
+      return findGroupHint(slot) == stalledGroup;
+    }
+
+    @Override
+    public boolean holdsPooledMemory() {
+      return isMemoryScarce;
+    }
+
+    @Override
+    public boolean isMemoryScarce() {
+      return isMemoryScarce;
     }
 
     @Override

@@ -23,6 +23,13 @@ final class TokenRunner {
    */
   static Reply runOnce(
       KeyspaceWriter keyspace, byte[] token, int slot, long fingerprint, Supplier<Reply> write) {
+    Reply result = findOrStoreResult(keyspace, token, slot, fingerprint, write);
+    keyspace.setTokenResult(result);
+    return result;
+  }
+
+  private static Reply findOrStoreResult(
+      KeyspaceWriter keyspace, byte[] token, int slot, long fingerprint, Supplier<Reply> write) {
     TokenTable tokens = keyspace.getTokens();
     List<TokenResult> earlierResults = tokens.findResults(token);
     if (!earlierResults.isEmpty()) {

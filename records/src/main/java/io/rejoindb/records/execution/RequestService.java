@@ -49,6 +49,7 @@ public final class RequestService {
   private final WaitQueues waitQueues = new WaitQueues();
   private volatile @Nullable ActiveSession activeSession;
   private volatile @Nullable CommittedState endedState;
+  private @Nullable RollbackRecorder rollbackRecorder;
   private Consumer<WriterHandle> writerListener = _ -> {};
 
   /**
@@ -91,6 +92,8 @@ public final class RequestService {
             reportFailure(failure);
           }
         };
+    CommittedState committed = new CommittedState(session);
+    rollbackRecorder = new RollbackRecorder(committed);
     ActiveSession started =
         new ActiveSession(
             new SessionContext(
@@ -100,12 +103,12 @@ public final class RequestService {
                 store,
                 applySignal,
                 new OwnershipCache(),
-                new CommittedState(session),
+                committed,
                 waitQueues,
                 writerLoop,
                 workers,
                 onFailure),
-            writerListener.andThen(IndexBuilder::start));
+            writerListener.andThen(IndexBuilder::start).andThen(rollbackRecorder::start));
     waitQueues.releaseAllWaiters();
     activeSession = started;
     started.executor.start();
@@ -119,6 +122,7 @@ public final class RequestService {
         endedState = ended.context.committed();
       }
       activeSession = null;
+      rollbackRecorder = null;
       waitQueues.releaseAllWaiters();
       ended.executor.stop();
       messageLog.wakeReaders();
@@ -190,6 +194,11 @@ public final class RequestService {
           @Override
           public void onRejected() {}
         });
+  }
+
+  /** Returns null unless this replica serves. */
+  public synchronized @Nullable RollbackRecorder findRollbackRecorder() {
+    return rollbackRecorder;
   }
 
   /** Makes the next entry change the group's format and settings, if this replica serves. */

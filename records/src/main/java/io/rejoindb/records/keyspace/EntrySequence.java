@@ -80,7 +80,7 @@ public final class EntrySequence {
       VersionEpochs.writeTerm(unloggedTerm, overlay);
       unloggedTerm = null;
     }
-    timeline = timeline.addEntry(writerId, overlay);
+    timeline = timeline.addEntry(writerId, overlay, keyspace.getFormat());
     metadata.mark = timeline.last();
     overlay.putRow(RowKeys.METADATA, metadata.encode());
     return overlay.sealEntry(keyspace.getFormat());

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   final RowOverlay overlay;
+  private Reply.@Nullable SimpleError tokenError;
   final ExpiryIndex expiryIndex;
 
   private final KeyspaceMetadata metadata;
@@ -265,6 +266,22 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
 
   public KeyspaceForks getForks() {
     return forks;
+  }
+
+  /** Records the stored reply of the token that has run last. */
+  public void setTokenResult(Reply result) {
+    tokenError = result instanceof Reply.SimpleError error ? error : null;
+  }
+
+  /**
+   * Returns whether {@code reply} is the error of the last {@link #setTokenResult}, and forgets
+   * that.
+   */
+  @SuppressWarnings("ReferenceEquality") // A refusal may have the same text.
+  public boolean takeTokenError(Reply reply) {
+    boolean isTokenError = reply == tokenError;
+    tokenError = null;
+    return isTokenError;
   }
 
   public TokenTable getTokens() {

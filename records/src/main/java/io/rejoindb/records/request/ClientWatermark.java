@@ -6,10 +6,15 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.keyspace.EntryMark;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.resp.Reply;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The commit index and the entry that a client has seen in this group, from {@code RJ.SESSION}. */
 public record ClientWatermark(HistoryId historyId, int epoch, LogIndex index, EntryMark mark) {
+  /** A watermark that every group has reached. */
+  public static final ClientWatermark NONE =
+      new ClientWatermark(new HistoryId(new UUID(0, 0)), -1, LogIndex.ZERO);
+
   public ClientWatermark(HistoryId historyId, int epoch, LogIndex index) {
     this(historyId, epoch, index, EntryMark.NONE);
   }
@@ -26,6 +31,11 @@ public record ClientWatermark(HistoryId historyId, int epoch, LogIndex index, En
         : history.epoch() > epoch;
   }
 
+  /** Returns whether a group that has not reached this watermark may only have forgotten it. */
+  public boolean isTooOld(History history, Timeline timeline) {
+    return history.id().equals(historyId) && timeline.isTooOld(mark);
+  }
+
   /**
    * Returns the error for a group that has lost what the client saw, or null.
    *
@@ -36,7 +46,7 @@ public record ClientWatermark(HistoryId historyId, int epoch, LogIndex index, En
     if (isReachedBy(history, commitIndex, timeline)) {
       return null;
     }
-    if (history.id().equals(historyId) && timeline.isTooOld(mark)) {
+    if (isTooOld(history, timeline)) {
       return Reply.error(
           "ROLLEDBACK index %s, which the client saw, is from over %d leaders ago, so a rollback cannot be ruled out"
               .formatted(index, Timeline.MAX_EARLIER_WRITER_COUNT));

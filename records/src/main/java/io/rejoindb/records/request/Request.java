@@ -76,6 +76,7 @@ public final class Request {
 
   // Written by the thread that executes the request, before it hands the request back.
   private @Nullable Reply reply;
+  private @Nullable Reply tokenError;
   private boolean wasSlotUnavailable;
 
   private @Nullable Outcome outcome;
@@ -420,6 +421,8 @@ public final class Request {
     replyResources.reset();
     try {
       reply = body.execute(keyspace);
+      tokenError =
+          keyspace instanceof KeyspaceWriter writer && writer.takeTokenError(reply) ? reply : null;
       replyResources.finishReply(reply);
       if (RequestSequence.isNotApplied(reply)) {
         position.markRefused(reply);
@@ -507,6 +510,12 @@ public final class Request {
     reply = remoteReply;
     getReplyMemory().countRemoteReply(remoteReply);
     complete(Outcome.REPLIED);
+  }
+
+  /** Returns whether {@code finalReply} is an error that the request's token has stored. */
+  @SuppressWarnings("ReferenceEquality") // A refusal may have the same text.
+  public boolean isTokenError(Reply finalReply) {
+    return finalReply == tokenError;
   }
 
   public void startFlight() {

@@ -8,6 +8,8 @@ import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.ActiveSession;
 import io.rejoindb.records.execution.RecordPipeline;
 import io.rejoindb.records.execution.RequestService;
+import io.rejoindb.records.execution.RollbackRecorder;
+import io.rejoindb.records.execution.session.CommittedState;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
 import io.rejoindb.records.request.ReplyMemoryTimer;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestRouter<E extends RequestRouter.Exchange>
     implements RecordPipeline.Listener {
+  private static final long PROOF_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RESUBMIT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   public static final Reply SHUTDOWN_ERROR =
       Reply.error("NOTAPPLIED this replica is shutting down");
@@ -605,11 +608,35 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
     public void onConfirmed(LogIndex readIndex) {
       loop.execute(() -> {
         Timeline timeline = service.findTimeline();
-        if (timeline == null || !session.equals(service.findSession())) {
+        CommittedState committed = service.findLatestCommittedState();
+        RollbackRecorder recorder = service.findRollbackRecorder();
+        if (timeline == null
+            || committed == null
+            || recorder == null
+            || !session.equals(service.findSession())) {
           scheduleResubmission();
+          return;
+        }
+        String storedError = committed.findRollbackError();
+        Runnable verification =
+            () -> {
+              sessionCheck.verifyWatermark(
+                  watermark, session.history(), readIndex, timeline, storedError);
+              resumeSubmission();
+            };
+        String proof = sessionCheck.findProof(watermark, session.history(), readIndex, timeline);
+        if (proof == null || storedError != null) {
+          verification.run();
         } else {
-          sessionCheck.verifyWatermark(watermark, session.history(), readIndex, timeline);
-          resumeSubmission();
+          // The client learns of the loss after the commit, unless the session ends first.
+          var timer = loop.scheduleTask(PROOF_TIMEOUT_NANOS, RequestRouter.this::resumeSubmission);
+          recorder.setError(
+              proof,
+              () ->
+                  loop.execute(() -> {
+                    timer.cancel();
+                    verification.run();
+                  }));
         }
       });
     }

@@ -3,6 +3,7 @@ package io.rejoindb.records.routing;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
+import io.rejoindb.records.execution.session.CommittedState;
 import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
@@ -14,14 +15,28 @@ public final class SessionCheck {
   private @Nullable ClientWatermark givenWatermark;
   private @Nullable ClientWatermark unverifiedWatermark;
   private @Nullable Reply error;
+  private boolean checksStoredProof;
+  private boolean mayStoreProof;
 
   /**
    * Starts over, with a {@code watermark} to verify or an {@code mismatchError}, or with neither.
    */
   public void resetCheck(@Nullable ClientWatermark watermark, @Nullable Reply mismatchError) {
     givenWatermark = watermark;
-    unverifiedWatermark = watermark;
+    boolean needsCheck = checksStoredProof && mismatchError == null;
+    unverifiedWatermark = watermark == null && needsCheck ? ClientWatermark.NONE : watermark;
     error = mismatchError;
+  }
+
+  /**
+   * Makes the check fail while the group stores the proof of a rollback.
+   *
+   * @param mayStore whether this connection's own watermark becomes such a proof
+   */
+  public void enableStoredProof(boolean mayStore) {
+    checksStoredProof = true;
+    mayStoreProof = mayStore;
+    resetCheck(givenWatermark, error);
   }
 
   /** Returns the answer to every data command once the check has failed, and otherwise null. */
@@ -45,7 +60,10 @@ public final class SessionCheck {
   /** Only a failed check needs a quorum: the start index and the applied index are committed. */
   void acceptIfReached(SessionContext context) {
     ServingSession session = context.session();
+    CommittedState committed = context.committed();
     if (unverifiedWatermark != null
+        && !(checksStoredProof
+            && (committed.findTimeline() == null || committed.findRollbackError() != null))
         && unverifiedWatermark.isReachedBy(
             session.history(),
             session.startIndex().max(context.store().getAppliedIndex()),
@@ -54,12 +72,35 @@ public final class SessionCheck {
     }
   }
 
-  /** Decides the check of {@code watermark}, unless the client has replaced it. */
+  /**
+   * Decides the check of {@code watermark}, unless the client has replaced it.
+   *
+   * @param storedError that of the group's proof of a rollback, or null
+   */
   void verifyWatermark(
-      ClientWatermark watermark, History history, LogIndex confirmedIndex, Timeline timeline) {
+      ClientWatermark watermark,
+      History history,
+      LogIndex confirmedIndex,
+      Timeline timeline,
+      @Nullable String storedError) {
     if (watermark.equals(unverifiedWatermark)) {
       unverifiedWatermark = null;
       error = watermark.findRollbackError(history, confirmedIndex, timeline);
+      if (error == null && checksStoredProof && storedError != null) {
+        error = Reply.error(storedError);
+      }
     }
+  }
+
+  /** Returns the error that the group should store because of {@code watermark}, or null. */
+  @Nullable String findProof(
+      ClientWatermark watermark, History history, LogIndex confirmedIndex, Timeline timeline) {
+    return mayStoreProof
+            && watermark.equals(unverifiedWatermark)
+            && !watermark.isTooOld(history, timeline)
+            && watermark.findRollbackError(history, confirmedIndex, timeline)
+                instanceof Reply.SimpleError(String message)
+        ? message + "; an administrator accepts the loss with RJ.ACCEPTLOSS at a gateway"
+        : null;
   }
 }

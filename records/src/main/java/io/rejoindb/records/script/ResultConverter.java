@@ -27,7 +27,7 @@ record ResultConverter(Meter meter, RespVersion version) {
   private static final Pattern RESERVED_CODE =
       Pattern.compile(
           "\\s*+(MOVED|ASK|TRYAGAIN|CLUSTERDOWN|OTHERGROUP|NOTAPPLIED|UNKNOWNOUTCOME|TOKENREUSED"
-              + "|ROLLEDBACK|SLOTSCHANGED|WRONGCLUSTER|WRONGGROUP)\\b");
+              + "|TOKENRESULT|ROLLEDBACK|SLOTSCHANGED|WRONGCLUSTER|WRONGGROUP)\\b");
 
   static Reply createError(String message) {
     String line = decodeLine(message);

@@ -71,7 +71,7 @@ final class SimulatedGateway implements LoopHost, EngineHost {
             .clusterId(ServingHost.CLUSTER_ID.toString())
             .timeout(timeout)
             .buildEngineFactory();
-    LoopEngines engines = new LoopEngines(factory, this, settings);
+    LoopEngines engines = new LoopEngines(factory, this, settings, /* usesRollbackProofs= */ true);
     MessageHub messageHub = new MessageHub(() -> new MessageHub.Network(factory, this), null);
     Duration clientTimeout = Duration.ofSeconds(10);
     context =

@@ -89,7 +89,7 @@ public final class FeedRead {
   }
 
   private void resumeStream(FeedCursor.Stream cursor, RowView snapshot) {
-    Timeline timeline = Timeline.read(snapshot);
+    Timeline timeline = Timeline.readSince(snapshot, cursor.mark());
     if (timeline.isTooOld(cursor.mark())) {
       throw new CommandException(
           "CURSOREXPIRED the cursor is from over %d leaders of group %s ago"

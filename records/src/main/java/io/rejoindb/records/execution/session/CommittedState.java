@@ -20,6 +20,7 @@ public final class CommittedState {
   private volatile LogIndex index;
   private volatile @Nullable Timeline timeline;
   private volatile @Nullable SlotOwnership ownership;
+  private volatile @Nullable String rollbackError;
 
   public CommittedState(ServingSession session) {
     history = session.history();
@@ -49,6 +50,15 @@ public final class CommittedState {
     return ownership == null || ownership.needsConfirmation()
         ? List.of()
         : ownership.assignments().stream().filter(SlotAssignment::isOwned).toList();
+  }
+
+  /** Returns the error of the stored proof of a rollback. It is known once the timeline is. */
+  public @Nullable String findRollbackError() {
+    return rollbackError;
+  }
+
+  public void setRollbackError(@Nullable String error) {
+    rollbackError = error;
   }
 
   public void setInitialTimeline(Timeline initial) {

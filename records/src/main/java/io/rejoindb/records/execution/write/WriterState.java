@@ -4,6 +4,7 @@ import io.rejoindb.records.execution.session.MeteredRows;
 import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
+import io.rejoindb.records.keyspace.RollbackProof;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.overlay.RowOverlay;
 
@@ -25,6 +26,9 @@ record WriterState(
     keyspace.getEntries().enterTerm(context.session().term());
     // Sessions on both sides of a rollback would have to start at the same nanosecond of uptime.
     keyspace.getEntries().setWriterId(context.writerLoop().getNanos());
+    context
+        .committed()
+        .setRollbackError(RollbackProof.readError(overlay, context.session().history().id()));
     context.committed().setInitialTimeline(keyspace.getEntries().getTimeline());
     keyspace.getChunks().endStaging();
     rows.setStoredRows(null);
