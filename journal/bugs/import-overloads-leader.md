@@ -10,4 +10,4 @@
 
 **Cost.** Large collections have fewer calls in flight; the effect on their speed was not measured.
 
-**Test.** `ImportOrderTest.aLargeSortedSetIsImportedAtTheDefaultRate`.
+**Test.** `ImportOrderTest.aLargeSortedSetIsImportedAtTheDefaultRate`. Whether it fails without the fix depends on the leader's speed: it did with fractional scores, and once did not with integers.

@@ -106,7 +106,7 @@ class ImportOrderTest {
     Random random = new Random(1);
     String members =
         IntStream.range(0, memberCount)
-            .mapToObj(index -> "\"member-%d\":\"%d\"".formatted(index, random.nextInt()))
+            .mapToObj(index -> "\"member-%d\":\"%s\"".formatted(index, random.nextDouble()))
             .collect(Collectors.joining(","));
     Path file =
         Files.writeString(
