@@ -23,7 +23,7 @@ class ChannelMutationTest extends SeededMutationTest {
       textBlock =
           """
           a new owner is read from now on ~ FollowedSlots ~ startIndex = Math.min(startIndex, claim.index()); ~ {} ~ OpenSubscriptionsMissNothing
-          the buffer omits acquisitions ~ MessageLog ~ claims.addAll(createClaims(entry.addedAssignments, index - 1)); ~ {} ~ OpenSubscriptionsMissNothing
+          an acquisition is dated at the present ~ MessageLog ~ createClaims(entry.addedAssignments, index - 1) ~ createClaims(entry.addedAssignments, appliedIndex) ~ OpenSubscriptionsMissNothing
           an entry is read twice ~ MessageLog ~ tailMap(index, false) ~ tailMap(index, true) ~ MessagesArriveOnce
           a limit keeps the message ~ ScriptRun ~ throw CommandException.ofRequestLimit( ~ return Reply.error( ~ MessagesFollowTheirCommit
           """)
