@@ -124,10 +124,10 @@ enum RequestMutation {
   MOVE_RELEASES_ON_EARLIER_READY(
       "RepliesAreLinearizable",
       "Exporter",
-      "stream = new CopyStream(context, current, state.position(), this);",
+      "stream = new CopyStream(context, current, state.position(), targetFormat, this);",
       "if (current.isUndecided() && state.readyFreezeNumber() > 0) { context.updateMove(current, keyspace ->"
           + " SlotTransfers.releaseSlots(keyspace, current.withStep(current.step(), state.readyFreezeNumber()), state.keyCount())); }"
-          + " else { stream = new CopyStream(context, current, state.position(), this); }"),
+          + " else { stream = new CopyStream(context, current, state.position(), targetFormat, this); }"),
   MOVE_IS_CHECKED_ONLY_WHEN_A_READ_ARRIVES(
       "RepliesAreLinearizable",
       "request.Request",
