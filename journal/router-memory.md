@@ -27,3 +27,10 @@ None of the rejected options was built.
 ## Costs
 
 A reply that does not fit is read and sent twice. A read can wait for about 10 s while stalled clients hold the pool, until they are closed; it used to fail.
+
+The gateway's CPU time on the JVM, with one thread and one client, in three alternating runs. The machine was contended, with a load average above 100, so these show no regression and little more.
+
+| Request | 0.3.0 | With this design |
+| --- | --- | --- |
+| `GET` of 100 bytes, in pipelines of 100 | 7.2, 8.5 and 6.0 µs | 5.6, 6.4 and 5.6 µs |
+| `LRANGE` of 50,000 short elements | 16.0, 15.7 and 13.3 ms | 13.3, 13.0 and 13.3 ms |
