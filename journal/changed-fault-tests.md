@@ -663,6 +663,8 @@ That reader also found no harm in the events that `CoreDriver` defers, by readin
 
 Two independent scripts reject the fix. One needs a move to succeed while the source lacks the file, which is now refused. The other also requires a refusal before any contact, which is [impossible](bugs/outdated-group-changes-gives-two-owners.md).
 `OutdatedGroupChangesTest` replaces both, and has that requirement as an expected failure.
+A second reader found it narrower than the scripts: no rollback used volumes from after the addition, on which the group [did serve](bugs/outdated-group-changes-gives-two-owners.md).
+Since such a volume now blocks a recovery without the file, the first test deletes `watermarks-added` to get a serving group without the file. Its assertions are unchanged.
 
 ## A kill of `changes` before its cursor is saved
 

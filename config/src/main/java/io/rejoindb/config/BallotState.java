@@ -1,5 +1,8 @@
 package io.rejoindb.config;
 
+import io.rejoindb.consensus.model.GroupId;
+import java.util.List;
+
 /**
  * What the ballots have stored in one group's log.
  *
@@ -34,6 +37,12 @@ public record BallotState(
             groups.appendGroups(ballotGroups),
             Math.max(versionFloor, ballotVersionFloor))
         : this;
+  }
+
+  /** Returns a copy whose list continues up to and including {@code group}. */
+  public BallotState withGroupsUpTo(GroupId group) {
+    GroupList extended = groups.appendGroups(new GroupList(group.value() + 1, List.of()));
+    return new BallotState(lock, assignedNumber, extended, versionFloor);
   }
 
   public BallotState withAssignment(GroupList assignedGroups) {

@@ -152,6 +152,22 @@ class BallotTest {
     assertThat(added.call("GET {t}")).isEqualTo("old");
   }
 
+  /** A restore removes the ballot, which the logs of format 5 lack too. */
+  @Test
+  void additionThatACopiedFileCallsUnfinishedTakesPartIfNoConfirmedLogHasABallot() {
+    Group added = cluster.addGroup();
+    cluster.assignSlots();
+    first.moveSlots(SLOTS, added);
+    cluster.groups.forEach(group -> group.restoreBackup(group.replica.log.size()));
+    first.rebuildEmpty();
+
+    cluster.finishBallot(
+        cluster.createCoordinator(new BallotGoal(GROUPS, 3, 4, List.of(), Set.of())));
+
+    assertThat(first.getOwnership().getOwnedSlots().intersects(SLOTS)).isFalse();
+    assertThat(added.call("GET {t}")).isEqualTo("old");
+  }
+
   @Test
   void ballotWaitsForNoUnfinishedAdditionThatAConfirmedLogLacks() {
     second.rebuildEmpty();
@@ -183,8 +199,10 @@ class BallotTest {
 
     assertThat(first.call("GET {t}")).contains("NOTAPPLIED");
     GroupList allGroups = new GroupList(4, List.of());
-    assertThat(cluster.finishBallot(cluster.createCoordinator(BallotGoal.ofGroups(allGroups))))
-        .isInstanceOf(Outcome.Conflict.class);
+    for (GroupList configured : List.of(GROUPS, allGroups)) {
+      assertThat(cluster.finishBallot(cluster.createCoordinator(BallotGoal.ofGroups(configured))))
+          .isInstanceOf(Outcome.Conflict.class);
+    }
     cluster.finishBallot(
         cluster.createCoordinator(new BallotGoal(allGroups, 4, 0, List.of(), Set.of(first.id))));
     first.replica.restartSession();

@@ -119,6 +119,8 @@ public final class Gossip implements OutsideWatermarks {
    */
   public List<MemberName> readVolume(Disk disk) {
     List<GroupWatermark> stored = new WatermarkFile(disk, dimensions.groupCount()).read();
+    // The layout may lack an added group, and the store may not have applied its ballot.
+    stored.forEach(entry -> topology.raiseGroupIdLimit(entry.group().value() + 1));
     coreLoop.execute(() -> agent.getWatermarkStore().addStored(stored));
 
     return MemberNameStore.readNames(disk);

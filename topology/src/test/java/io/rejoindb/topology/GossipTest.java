@@ -110,6 +110,21 @@ class GossipTest {
   }
 
   @Test
+  void storedWatermarkNamesAnObserverThatTheLayoutLacks(@TempDir Path directory)
+      throws IOException {
+    try (LocalDisk disk = LocalDisk.lock(directory);
+        GossipCluster cluster = new GossipCluster(1)) {
+      new WatermarkFile(disk, 1).write(List.of(new GroupWatermark(new GroupId(1), WATERMARK)));
+      cluster.startAll();
+      Member member = cluster.getMember("orders-0-0");
+
+      member.gossip.readVolume(disk);
+
+      assertThat(member.topology.findUnconfiguredObserver()).contains(new GroupId(1));
+    }
+  }
+
+  @Test
   void endsFetchAtTimeoutWithAnswersSoFarIfNeighborIsSilent() {
     try (GossipCluster cluster = new GossipCluster(2)) {
       cluster.startAll();

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionTimeoutException;
+import org.awaitility.core.TerminalFailureException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,6 +43,7 @@ class OutdatedGroupChangesTest {
   private static final List<MemberName> FIRST_MEMBERS = LAYOUT.getMembers(FIRST_GROUP);
   private static final List<MemberName> ADDED_MEMBERS = LAYOUT.getMembers(new GroupId(1));
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final String WATERMARK_FILE = "watermarks-added";
 
   /** In slot 3300. */
   private static final String KEY = "b";
@@ -77,6 +80,8 @@ class OutdatedGroupChangesTest {
     cluster.kill(FIRST_MEMBERS);
     cluster.kill(ADDED_MEMBERS);
     for (MemberName name : FIRST_MEMBERS) {
+      // With a saved watermark of group 1, the group would not recover without group-changes.
+      Files.deleteIfExists(cluster.getVolumes().getVolume(name).resolve(WATERMARK_FILE));
       outdated.startAt(
           name, cluster.getProcess(name).getAddress(), cluster.getVolumes().getVolume(name));
     }
@@ -150,6 +155,56 @@ class OutdatedGroupChangesTest {
     forceFirstGroupAlone();
 
     assertThat(isKeyServedByFirstGroup()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the coordinator's group-changes selects the observers of a recovery",
+      withExceptions = TerminalFailureException.class)
+  void memberWithTheCurrentFileJoinsNoRecoveryWithoutObservers() throws Exception {
+    moveSlotAndWrite();
+    cluster.killAll();
+
+    startWithOneCurrentFile(oldVolumes);
+
+    Awaitility.await()
+        .during(Duration.ofMinutes(1))
+        .atMost(LocalCluster.TIMEOUT)
+        .failFast(this::isFirstGroupAvailable)
+        .until(() -> true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a member with the latest log coordinates, and only it asks the observers",
+      withExceptions = ConditionTimeoutException.class)
+  void groupRecoversIfOnlyAMemberWithAShorterLogHasTheFile() throws Exception {
+    Map<MemberName, Path> volumes = new HashMap<>();
+    for (MemberName name : FIRST_MEMBERS) {
+      Path volume = cluster.getVolumes().getVolume(name);
+      Conditions.waitUntil(
+          "a saved watermark of group 1", () -> Files.exists(volume.resolve(WATERMARK_FILE)));
+      volumes.put(name, volume);
+    }
+    cluster.kill(List.of(FIRST_MEMBERS.getLast()));
+    clusters.connect(cluster).execute(Commands.increment(KEY, 1));
+    cluster.kill(FIRST_MEMBERS);
+
+    startWithOneCurrentFile(volumes);
+
+    Awaitility.await().atMost(STOP_TIMEOUT).until(this::isFirstGroupAvailable);
+  }
+
+  /** Gives the current files only to the last member. */
+  private void startWithOneCurrentFile(Map<MemberName, Path> volumes) throws Exception {
+    for (MemberName name : FIRST_MEMBERS) {
+      (name.equals(FIRST_MEMBERS.getLast()) ? cluster : outdated)
+          .startAt(name, cluster.getProcess(name).getAddress(), volumes.get(name));
+    }
+  }
+
+  private boolean isFirstGroupAvailable() {
+    return cluster.waitUntil(FIRST_GROUP, _ -> true).available();
   }
 
   private void forceFirstGroupAlone() throws Exception {

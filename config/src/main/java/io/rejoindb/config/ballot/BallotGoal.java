@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *     does.
  * @param createdIdLimit the ballot adds the configured groups with an id below it to the cluster
  * @param pendingIdLimit that of an addition which the coordinator's files call unfinished, or else
- *     0. Those may be a copy, so its groups take part unless a confirmed log shows that they have
+ *     0. Those may be a copy, so its groups take part unless the confirmed logs show that they have
  *     no slots.
  * @param groupsToRemove each is removed if the ballot leaves it without slots
  * @param discardingGroups those that may delete a copy which could be the newest; see {@link
@@ -62,7 +62,10 @@ public record BallotGoal(
     if (decidedIdLimit == 0) {
       idLimit = Math.max(idLimit, configuredGroups.idLimit());
     }
-    if (reports.values().stream().noneMatch(GroupReport::isConfirmed)) {
+    // Before the first ballot, only the source of a move has logged its target.
+    boolean mayLackRelease =
+        reports.isEmpty() || !reports.values().stream().allMatch(GroupReport::isConfirmed);
+    if (decidedIdLimit == 0 && mayLackRelease) {
       idLimit = Math.max(idLimit, pendingIdLimit);
     }
     return new GroupList(decidedIdLimit, List.of())

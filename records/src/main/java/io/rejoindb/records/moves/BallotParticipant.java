@@ -60,7 +60,10 @@ final class BallotParticipant {
     }
   }
 
-  /** The slots may have a second owner, so only an operator may discard this group's copy. */
+  /**
+   * The slots may have a second owner, so only an operator may discard this group's copy. The log
+   * lists {@code owner} from now on, so that no later ballot omits it.
+   */
   void stopIfOutdated(GroupId owner) {
     context.commitStep(
         keyspace -> {
@@ -70,7 +73,10 @@ final class BallotParticipant {
                 keyspace,
                 LegacyDisputeRows.REPORTED_KEY,
                 LegacyDisputeRows.encodeReport(owner, own.getOwnedSlots()));
-            keyspace.setOwnership(own.withNeedsConfirmation(true), own.getOwnedSlots());
+            keyspace.setOwnership(
+                own.withBallotState(own.ballotState().withGroupsUpTo(owner))
+                    .withNeedsConfirmation(true),
+                own.getOwnedSlots());
           }
           return true;
         },

@@ -69,6 +69,8 @@ class BallotMutationTest {
           a frozen move's abort is forgotten ~ SlotRecoveryTest#sourceThatHasAbortedIsNewerThanTheCompleteImport ~ SlotOwnership ~ move.freezeNumber() > 0 ~ false
           a running copy ignores the format ~ MoveFormatTest#runningMoveSendsNoRowUntilItsTargetHasTheNewFormat ~ CopyStream ~ !minFormat.equals(targetFormat) ~ false
           a pending addition is omitted ~ BallotTest#additionThatACopiedFileCallsUnfinishedTakesPartIfNoLogIsConfirmed ~ BallotGoal ~ Math.max(idLimit, pendingIdLimit) ~ idLimit
+          a log without a ballot excludes an addition ~ BallotTest#additionThatACopiedFileCallsUnfinishedTakesPartIfNoConfirmedLogHasABallot ~ BallotGoal ~ !reports.values().stream().allMatch(GroupReport::isConfirmed) ~ reports.values().stream().noneMatch(GroupReport::isConfirmed)
+          a stopped group forgets the owner ~ BallotTest#groupThatABallotConfirmedWithoutAnotherOwnerStopsAndKeepsItsCopy ~ BallotParticipant ~ own.ballotState().withGroupsUpTo(owner) ~ own.ballotState()
           an unlisted owner stops no group ~ BallotTest#groupThatABallotConfirmedWithoutAnotherOwnerStopsAndKeepsItsCopy ~ BallotParticipant ~ own.isOutdatedByOwner(owner) ~ false
           any owner stops a group ~ BallotTest#groupThatABallotConfirmedWithoutAnotherOwnerStopsAndKeepsItsCopy ~ BallotParticipant ~ own.isOutdatedByOwner(owner) ~ true
           """)
