@@ -9,6 +9,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class RequestCountLimit {
   /** The decoded requests that a connection may hold without being counted. */
+  public static final int MIN_ALLOWANCE_REQUEST_COUNT = 16;
+
+  /** What a connection may hold beyond {@link #MAX_REQUEST_COUNT}, until twice that is reached. */
   public static final int ALLOWANCE_REQUEST_COUNT = 256;
 
   public static final int MAX_REQUEST_COUNT = 32_768;
@@ -17,14 +20,15 @@ public final class RequestCountLimit {
 
   /** Returns whether a connection that holds {@code requestCount} requests may decode another. */
   public boolean hasCapacity(int requestCount) {
-    return requestCount < ALLOWANCE_REQUEST_COUNT || reservedCount.get() < MAX_REQUEST_COUNT;
+    return requestCount < MIN_ALLOWANCE_REQUEST_COUNT
+        || reservedCount.get() < (requestCount < ALLOWANCE_REQUEST_COUNT ? 2 * MAX_REQUEST_COUNT : MAX_REQUEST_COUNT);
   }
 
   /**
    * Replaces a connection's reservation by one for {@code requestCount}, and returns the new one.
    */
   public int updateReservation(int oldReservation, int requestCount) {
-    int newReservation = requestCount - requestCount % ALLOWANCE_REQUEST_COUNT;
+    int newReservation = requestCount - requestCount % MIN_ALLOWANCE_REQUEST_COUNT;
     if (newReservation != oldReservation) {
       reservedCount.addAndGet(newReservation - oldReservation);
     }

@@ -33,6 +33,7 @@ final class HeapSizer {
 
   private long lastCollectionNanos;
   private long liveBytes;
+private long previousOldBytes;
   private boolean isCompleteCollectionDue;
 
   long getEdenBytes() {
@@ -59,6 +60,21 @@ final class HeapSizer {
     isCompleteCollectionDue = isQuiet || oldBytes > liveBytes + computeAllowedGrowth(maxEdenBytes);
   }
 
+  /**
+   * Follows {@link #recordYoungCollection}. A collection copies what is live before it frees
+   * anything, so the complete one must start while {@code maxHeapBytes} still has room for that
+   * copy, and eden must leave room for its survivors.
+   */
+  void reserveRoomForCopies(long oldBytes, long maxHeapBytes) {
+    edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(edenBytes, (maxHeapBytes - oldBytes) / 2));
+    // What the next young collection promotes is both in the old generation and in its copy.
+    long promotedBytes = Math.max(0, oldBytes - previousOldBytes);
+    previousOldBytes = oldBytes;
+    isCompleteCollectionDue |=
+        oldBytes + liveBytes + 2 * promotedBytes > maxHeapBytes
+            && oldBytes > liveBytes + Math.max(MIN_OLD_GROWTH_BYTES, liveBytes / 4);
+  }
+
   private long computeAllowedGrowth(long maxEdenBytes) {
     long busyGrowthBytes = Math.min(computeBusyGrowth(peakEdenBytes), maxEdenBytes);
     return Math.max(
@@ -82,6 +98,7 @@ final class HeapSizer {
 
   void recordCompleteCollection(long oldBytes) {
     liveBytes = oldBytes;
+previousOldBytes = oldBytes;
     peakEdenBytes = edenBytes;
     isCompleteCollectionDue = false;
   }

@@ -88,6 +88,19 @@ class HeapSizerTest {
     assertThat(sizer.getEdenBytes()).isLessThan(HeapSizer.MAX_EDEN_BYTES / 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 118, false", "100, 126, true", "200, 250, false", "200, 251, true"})
+  void collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy(long liveMib, long oldMib, boolean isExpected) {
+    fillEdenRepeatedly(4096, 256);
+    sizer.recordCompleteCollection(liveMib << 20);
+
+    sizer.recordYoungCollection(nowNanos + 1, oldMib << 20, 256 << 20);
+    sizer.reserveRoomForCopies(oldMib << 20, 256 << 20);
+
+    assertThat(sizer.isCompleteCollectionDue()).isEqualTo(isExpected);
+    assertThat(sizer.getEdenBytes()).isEqualTo(Math.max(4 << 20, (256 - oldMib) << 19));
+  }
+
   private void fillEdenRepeatedly(long mibPerSecond, long limitMib) {
     for (int count = 0; count < 10; count++) {
       nowNanos += SECOND_NANOS * sizer.getEdenBytes() / (mibPerSecond << 20);
