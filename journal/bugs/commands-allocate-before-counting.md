@@ -10,6 +10,7 @@
 
 Counting the decoded size in the reader's constructor was rejected: a search or `XREAD` opens many readers in turn and drops each, and would have met the limit for nothing.
 
+A streamed range also kept its packed record, of up to 2 KiB, without counting it, which a transaction can do 50,000 times.
 The test below found two more. `ZUNION` kept a second, uncounted copy of each member that several sources have. `RJ.RANGE` threw an exception at a stream without entries.
 
 **Cost.** Each opened collection counts 256 more bytes as read. The fields of a large entry are counted in a pass of their own before they are sent.

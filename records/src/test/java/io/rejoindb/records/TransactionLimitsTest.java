@@ -1,5 +1,6 @@
 package io.rejoindb.records;
 
+import io.rejoindb.records.request.Request;
 import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -117,6 +118,16 @@ class TransactionLimitsTest {
       commands.add(read + " {t}a%1$d {t}b%1$d".formatted(index));
     }
     assertNoErrors(commands);
+  }
+
+  @Test
+  void streamedRangesReserveTheRecordsThatTheyKeep() {
+    replica.call("RPUSH {t}a" + " 0123456789".repeat(100));
+
+    Request request = startTransaction(Collections.nCopies(2000, "LRANGE {t}a 0 -1")).calls.getFirst().request;
+
+    // The reservation of 384 KiB for the first replies covers fewer than 100 of the commands.
+    assertThat(request.getReplyMemory().getResources().getReservation().getBytes()).isGreaterThan(1900 * (1500 + 1024));
   }
 
   @Test

@@ -20,6 +20,11 @@ public abstract class ElementReader {
   /** Returns ranges that hold all rows of the remaining elements. */
   protected abstract List<RowRange> listRanges();
 
+  /** Returns the size of the stored data that this reader keeps between two slices. */
+  protected long getRetainedBytes() {
+    return 0;
+  }
+
   /** Closes any cursor. The next element may be read from another reader of the same state. */
   protected void suspend() {}
 
@@ -41,7 +46,7 @@ public abstract class ElementReader {
       return kind.createReply(elements);
     }
     Reply.ElementSource source =
-        keyspace.pinElements(listRanges(), this::readElement, this::suspend);
+        keyspace.pinElements(listRanges(), getRetainedBytes(), this::readElement, this::suspend);
     return new Reply.StreamedAggregate(kind, elements, streamedCount, source);
   }
 

@@ -175,8 +175,12 @@ public final class CollectionReplies {
     }
 
     @Override
-    protected void suspend() {
-      collection = null;
+    protected long getRetainedBytes() {
+      return record == null ? 0 : (long) record.rowKey().bytes().length + record.row().length;
+    }
+
+    @Override
+    protected void suspend() { collection = null;
     }
   }
 
