@@ -6,8 +6,9 @@
 
 **Cause.** A request is charged by its size, but the parser encodes a parameter again for each use: at least 16 MB for each of these queries.
 
-**Fix.** The tags of a query have at most 1 MiB after substitution, which the parser checks as it goes. Gateways and Java clients use the same parser.
+**Fix.** Conditions share one copy of each tag, and the distinct tags of a query have at most 2 MiB. Gateways and Java clients use the same parser.
+The first fix only limited the tags after substitution, to 1 MiB. That refused these legal queries, which need half a MiB.
 
 **Cost.** Larger queries are refused.
 
-**Test.** `SearchSyntaxTest.refusesAQueryThatExpandsBeyondItsLimits`.
+**Test.** `SearchSyntaxTest.conditionsShareARepeatedParameter` and `refusesAQueryThatExpandsBeyondItsLimits`.

@@ -1,5 +1,7 @@
 package io.rejoindb.resp.search;
 
+import java.util.Comparator;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -24,8 +26,8 @@ final class QueryParser {
   private static final int MAX_CONDITION_COUNT = 32;
   private static final int MAX_TAG_COUNT = 256;
 
-  /** A parameter counts for each use, and a tag for each of its spellings. */
-  private static final int MAX_TOTAL_TAG_BYTES = 1 << 20;
+  /** A repeated tag counts once, but with each of its spellings. */
+  private static final int MAX_TOTAL_TAG_BYTES = 2 << 20;
 
   private static final int MAX_SPELLING_COUNT = 4096;
   private static final int END = -1;
@@ -33,6 +35,9 @@ final class QueryParser {
   private final byte[] text;
   private final Map<String, byte[]> parameters;
   private final IndexDefinition definition;
+  /** Lets the conditions share the ranges of each encoded tag, which may be a large parameter. */
+  private final Map<byte[], SearchQuery.ValueRange> rangesByTag = new TreeMap<>(IndexValues.ORDER);
+
   private int position;
   private int tagCount;
   private long totalTagBytes;
@@ -87,7 +92,7 @@ final class QueryParser {
   }
 
   private List<SearchQuery.ValueRange> parseTags(IndexField field) {
-    TreeSet<byte[]> tags = new TreeSet<>(IndexValues.ORDER);
+    TreeSet<SearchQuery.ValueRange> ranges = new TreeSet<>(Comparator.comparing(SearchQuery.ValueRange::start, IndexValues.ORDER));
     do {
       byte[] tag = readTag();
       byte[] encoded = IndexValues.encodeTag(tag, 0, tag.length, field.isCaseSensitive());
@@ -98,12 +103,22 @@ final class QueryParser {
         throw new SearchException(
             "a query has at most %d tags, of at most %d bytes", MAX_TAG_COUNT, MAX_QUERY_BYTES);
       }
-      tags.addAll(listSpellings(encoded, field));
+      listSpellings(encoded, field).forEach(spelling -> ranges.add(rangesByTag.computeIfAbsent(spelling, this::createTagRange)));
     } while (trySkip('|'));
     skip('}', "'|' or '}'; escape '*', '{' and '\"' in a tag, since patterns are not supported");
-    return tags.stream()
-        .map(tag -> new SearchQuery.ValueRange(tag, IndexValues.createTagLimit(tag)))
-        .toList();
+    return List.copyOf(ranges);
+  }
+
+  private SearchQuery.ValueRange createTagRange(byte[] tag) {
+    totalTagBytes += tag.length;
+    checkTagBytes(totalTagBytes);
+    return new SearchQuery.ValueRange(tag, IndexValues.createTagLimit(tag));
+  }
+
+  private static void checkTagBytes(long byteCount) {
+    if (byteCount > MAX_TOTAL_TAG_BYTES) {
+      throw new SearchException("the distinct tags of a query have at most %d bytes", MAX_TOTAL_TAG_BYTES);
+    }
   }
 
   /** Returns the encoded tags in the index that equal the encoded {@code tag}. */
@@ -116,13 +131,8 @@ final class QueryParser {
           MAX_SPELLING_COUNT);
     }
     spellingCount += (int) count;
-    totalTagBytes += count * tag.length;
-    if (totalTagBytes > MAX_TOTAL_TAG_BYTES) {
-      throw new SearchException(
-          "the tags of a query have at most %d bytes, counting each use of a parameter",
-          MAX_TOTAL_TAG_BYTES);
-    }
-    return FinalSigmas.listSpellings(tag, sigmaOffsets);
+    checkTagBytes(count * tag.length);
+return FinalSigmas.listSpellings(tag, sigmaOffsets);
   }
 
   private byte[] readTag() {

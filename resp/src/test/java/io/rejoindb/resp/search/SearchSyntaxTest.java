@@ -1,5 +1,6 @@
 package io.rejoindb.resp.search;
 
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,15 +135,24 @@ class SearchSyntaxTest {
   }
 
   @Test
-  void refusesAQueryThatExpandsBeyondItsLimits() {
-    String query = "@state:{$tag}".repeat(32);
-    List<byte[]> arguments =
-        Stream.of("orders", query, "PARAMS", "2", "tag", "t".repeat(65_000))
-            .map(word -> encode(word))
-            .toList();
+  void conditionsShareARepeatedParameter() {
+    SearchQuery query = parseWithLargeParameters("@state:{$0}".repeat(32));
 
-    assertThatThrownBy(() -> SearchQuery.parse(SearchRequest.parse(arguments), ORDERS))
-        .hasMessageContaining("each use of a parameter");
+    assertThat(query.conditions()).hasSize(32).allSatisfy(condition -> assertThat(condition.ranges().get(0)).isSameAs(query.conditions().get(0).ranges().get(0)));
+  }
+
+  /** The parameters are named 0 to 39. */
+  private static SearchQuery parseWithLargeParameters(String query) {
+    Stream<String> parameters = IntStream.range(0, 40).boxed().flatMap(index -> Stream.of(index.toString(), index + "t".repeat(65_000)));
+    List<byte[]> arguments = Stream.concat(Stream.of("orders", query, "PARAMS", "80"), parameters).map(word -> encode(word)).toList();
+    return SearchQuery.parse(SearchRequest.parse(arguments), ORDERS);
+  }
+
+  @Test
+  void refusesAQueryThatExpandsBeyondItsLimits() {
+    String allParameters = IntStream.range(0, 40).mapToObj(index -> "$" + index).collect(Collectors.joining("|", "@state:{", "}"));
+
+    assertThatThrownBy(() -> parseWithLargeParameters(allParameters)).hasMessageContaining("distinct tags");
     assertThatThrownBy(() -> parseQuery("@state:{" + "ως ".repeat(100) + "}"))
         .hasMessageContaining("spellings");
   }
