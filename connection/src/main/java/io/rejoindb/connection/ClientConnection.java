@@ -111,7 +111,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     burst = new InputBurst(session);
     blocker = new CommandBlocker(this, backend, burst, this::startExchange);
     ConnectionMemory memory = session.getMemory();
-    input = new InputQueue(memory.input());
+    input = new InputQueue(memory.input(), context.requestCountLimit());
     channel.config().setRecvByteBufAllocator(input);
     reader = new RequestReader(session, input, backend, context.scripts(), this::onMemoryAvailable);
     output = new OutputQueue(channel, memory.output(), reader::hasInput, this::onSent);

@@ -1,5 +1,6 @@
 package io.rejoindb.connection.io;
 
+import io.rejoindb.connection.session.RequestCountLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
@@ -14,14 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MIN_BUFFER_BYTES = MemoryUse.INPUT.getAllowanceBytes();
   private static final int MAX_BUFFER_BYTES = 64 << 10;
+  /**
+   * Applies while few requests may be decoded. The rest of a larger read would wait here, and
+   * thousands of long-lived buffers fragment the allocator's memory to three times their size.
+   */
+  private static final int MAX_CONGESTED_BUFFER_BYTES = 4 << 10;
+
   private static final int MAX_READS_PER_EVENT = 16;
 
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
   private final Reservation reservation;
-  private long capacityBytes;
+  private final RequestCountLimit countLimit;
+private long capacityBytes;
 
-  public InputQueue(MemoryAccount account) {
-    super(MAX_READS_PER_EVENT);
+  public InputQueue(MemoryAccount account, RequestCountLimit countLimit) { super(MAX_READS_PER_EVENT); this.countLimit = countLimit;
     reservation = account.createReservation();
   }
 
@@ -39,7 +46,7 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
       public ByteBuf allocate(ByteBufAllocator allocator) {
         int expectedBytes =
             Math.max(preferredBytes / 2, 4 * Integer.highestOneBit(Math.max(0, lastBytesRead())));
-        preferredBytes = Math.clamp(expectedBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+        preferredBytes = Math.clamp(expectedBytes, MIN_BUFFER_BYTES, countLimit.isReached() ? MAX_CONGESTED_BUFFER_BYTES : MAX_BUFFER_BYTES);
         boolean isReserved = reservation.tryResize(capacityBytes + preferredBytes);
         return allocator.ioBuffer(isReserved ? preferredBytes : MIN_BUFFER_BYTES);
       }
