@@ -1,5 +1,6 @@
 package io.rejoindb.connection.io;
 
+import io.netty.channel.ChannelConfig;
 import io.rejoindb.connection.session.RequestCountLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -15,10 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MIN_BUFFER_BYTES = MemoryUse.INPUT.getAllowanceBytes();
   private static final int MAX_BUFFER_BYTES = 64 << 10;
-  /**
-   * Applies while few requests may be decoded. The rest of a larger read would wait here, and
-   * thousands of long-lived buffers fragment the allocator's memory to three times their size.
-   */
+  /** Applies while few requests may be decoded, so that the rest of a larger read would wait here. */
   private static final int MAX_CONGESTED_BUFFER_BYTES = 4 << 10;
 
   private static final int MAX_READS_PER_EVENT = 16;
@@ -28,6 +26,9 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private final RequestCountLimit countLimit;
 private long capacityBytes;
 
+  /** Whether the last read happened although reading is off. */
+  private boolean isReadForced;
+
   public InputQueue(MemoryAccount account, RequestCountLimit countLimit) { super(MAX_READS_PER_EVENT); this.countLimit = countLimit;
     reservation = account.createReservation();
   }
@@ -36,6 +37,13 @@ private long capacityBytes;
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
       private int preferredBytes = MIN_BUFFER_BYTES;
+      private @Nullable ChannelConfig config;
+
+      @Override
+      public void reset(ChannelConfig channelConfig) {
+        super.reset(channelConfig);
+        config = channelConfig;
+      }
 
       @Override
       public int guess() {
@@ -44,7 +52,8 @@ private long capacityBytes;
 
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
-        int expectedBytes =
+        isReadForced = config != null && !config.isAutoRead();
+int expectedBytes =
             Math.max(preferredBytes / 2, 4 * Integer.highestOneBit(Math.max(0, lastBytesRead())));
         preferredBytes = Math.clamp(expectedBytes, MIN_BUFFER_BYTES, countLimit.isReached() ? MAX_CONGESTED_BUFFER_BYTES : MAX_BUFFER_BYTES);
         boolean isReserved = reservation.tryResize(capacityBytes + preferredBytes);
@@ -63,7 +72,7 @@ private long capacityBytes;
     boolean isReserved = reservation.tryResize(capacityBytes);
     reservation.forceResize(capacityBytes);
     // A decrypted TLS record can be larger than the read that completed it.
-    return isReserved || capacityBytes <= 2 * MAX_BUFFER_BYTES;
+    return isReserved || (!isReadForced && capacityBytes <= 2 * MAX_BUFFER_BYTES);
   }
 
   /** Reserves a further read until {@link #trimReservation}. Returns false beyond the budget. */
