@@ -1,5 +1,6 @@
 package io.rejoindb.connection.io;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.RequestCountLimit;
@@ -7,6 +8,7 @@ import io.rejoindb.connection.session.RequestCountLimit;
 /** Bounds the number of requests that one connection has in progress. */
 public final class FlowControl {
   private static final int MAX_QUEUED_COUNT = 4_096;
+private static final long RELEASE_CHECK_MILLIS = 100;
 
   private final Channel channel;
   private final ClientSession session;
@@ -50,7 +52,12 @@ public final class FlowControl {
     }
   }
 
+  /** Follows the close. Requests in flight outlive it, and count until their memory is released. */
   public void releaseReservation() {
-    reservedCount = countLimit.updateReservation(reservedCount, 0);
+    if (reservedCount > 0 && session.getMemory().requests().getReservedBytes() > 0 && !channel.eventLoop().isShuttingDown()) {
+      var _ = channel.eventLoop().schedule(this::releaseReservation, RELEASE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      reservedCount = countLimit.updateReservation(reservedCount, 0);
+    }
   }
 }

@@ -66,13 +66,16 @@ private long previousOldBytes;
    * copy, and eden must leave room for its survivors.
    */
   void reserveRoomForCopies(long oldBytes, long maxHeapBytes) {
-    edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(edenBytes, (maxHeapBytes - oldBytes) / 2));
+    long freeBytes = maxHeapBytes - oldBytes;
+    // Large arrays are live but not copied, so they must not shrink eden to its minimum.
+    long roomBytes = Math.min(freeBytes / 2, Math.max(freeBytes - liveBytes, maxHeapBytes / 16));
+    edenBytes = Math.max(MIN_EDEN_BYTES, Math.min(edenBytes, roomBytes));
     // What the next young collection promotes is both in the old generation and in its copy.
     long promotedBytes = Math.max(0, oldBytes - previousOldBytes);
     previousOldBytes = oldBytes;
     isCompleteCollectionDue |=
         oldBytes + liveBytes + 2 * promotedBytes > maxHeapBytes
-            && oldBytes > liveBytes + Math.max(MIN_OLD_GROWTH_BYTES, liveBytes / 4);
+            && oldBytes > liveBytes + Math.max(MIN_OLD_GROWTH_BYTES, liveBytes / 8);
   }
 
   private long computeAllowedGrowth(long maxEdenBytes) {

@@ -89,8 +89,8 @@ class HeapSizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 118, false", "100, 126, true", "200, 250, false", "200, 251, true"})
-  void collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy(long liveMib, long oldMib, boolean isExpected) {
+  @CsvSource({"20, 50, false, 103", "100, 112, false, 44", "100, 126, true, 30", "200, 220, false, 16", "200, 251, true, 4"})
+  void collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy(long liveMib, long oldMib, boolean isExpected, long expectedEdenMib) {
     fillEdenRepeatedly(4096, 256);
     sizer.recordCompleteCollection(liveMib << 20);
 
@@ -98,7 +98,7 @@ class HeapSizerTest {
     sizer.reserveRoomForCopies(oldMib << 20, 256 << 20);
 
     assertThat(sizer.isCompleteCollectionDue()).isEqualTo(isExpected);
-    assertThat(sizer.getEdenBytes()).isEqualTo(Math.max(4 << 20, (256 - oldMib) << 19));
+    assertThat(sizer.getEdenBytes()).isEqualTo(expectedEdenMib << 20);
   }
 
   private void fillEdenRepeatedly(long mibPerSecond, long limitMib) {
