@@ -687,3 +687,7 @@ An untrusted witness [no longer does](bugs/rolled-back-witness-loses-write.md), 
 ## A suspension of all machines
 
 It cannot be told from a [step of all wall clocks](bugs/clock-step-deletes-keys.md). `LEAD_WITH_WRONG_CLOCKS` therefore leaves one member running when it requires an accurate time, and `SUSPEND_ALL_MEMBERS` covers the rest. The earlier mutants of `ClockMutationTest` run without the steady clocks, which hide two of them. `laterTimesAreRestoredAfterTheClocksOfAnIdleGroupAreSetBack` needs the group to follow both steps, so it now makes them during a restart.
+
+## `FLUSHALL` during moves
+
+`GatewayLoad.flushDuringMoves` accepted `UNKNOWNOUTCOME` in every run. It now does so only in runs with a timeout, which is [stricter](bugs/flush-partly-applied-during-move.md).

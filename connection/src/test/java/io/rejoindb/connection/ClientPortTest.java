@@ -1,5 +1,6 @@
 package io.rejoindb.connection;
 
+import io.rejoindb.connection.session.RequestCountLimit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,6 +96,27 @@ class ClientPortTest {
 
     assertThat(List.of(client.receive(), client.receive(), client.receive()))
         .containsExactly("first", "PONG", "second");
+  }
+
+  @Test
+  void requestsOfAClosedConnectionCountUntilTheirMemoryIsReleased() throws Exception {
+    RequestCountLimit limit = context.requestCountLimit();
+    var _ = limit.updateReservation(0, RequestCountLimit.MAX_REQUEST_COUNT - 16);
+    Reservation requestInFlight = backend.getSession().getMemory().requests().createReservation();
+    requestInFlight.forceResize(1);
+    client.send(Collections.nCopies(16, "WRITE 1").toArray(String[]::new));
+    await().until(limit::isReached);
+
+    backend.connection.execute(() -> ((ManagedConnection) backend.connection).fail(new IOException("reset")));
+    await().until(() -> context.loops().getConnectionCount() == 0);
+    // The second task follows those that the close has queued.
+    for (int count = 0; count < 2; count++) {
+      eventLoops.forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+    }
+
+    assertThat(limit.isReached()).isTrue();
+    requestInFlight.release();
+    await().until(() -> !limit.isReached());
   }
 
   @Test

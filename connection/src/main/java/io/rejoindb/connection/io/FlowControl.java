@@ -10,12 +10,16 @@ public final class FlowControl {
   private static final int MAX_QUEUED_COUNT = 4_096;
 private static final long RELEASE_CHECK_MILLIS = 100;
 
+/** Outlasts an overload's queue, but lets no stuck request slow other connections for good. */
+private static final int MAX_RELEASE_CHECK_COUNT = 300;
+
   private final Channel channel;
   private final ClientSession session;
   private final RequestReader reader;
   private final ReplyWriter writer;
   private final RequestCountLimit countLimit;
   private int reservedCount;
+private int releaseCheckCount;
 
   public FlowControl(
       Channel channel,
@@ -54,7 +58,7 @@ private static final long RELEASE_CHECK_MILLIS = 100;
 
   /** Follows the close. Requests in flight outlive it, and count until their memory is released. */
   public void releaseReservation() {
-    if (reservedCount > 0 && session.getMemory().requests().getReservedBytes() > 0 && !channel.eventLoop().isShuttingDown()) {
+    if (reservedCount > 0 && releaseCheckCount++ < MAX_RELEASE_CHECK_COUNT && session.getMemory().requests().getReservedBytes() > 0 && !channel.eventLoop().isShuttingDown()) {
       var _ = channel.eventLoop().schedule(this::releaseReservation, RELEASE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     } else {
       reservedCount = countLimit.updateReservation(reservedCount, 0);
