@@ -1,6 +1,5 @@
 package io.rejoindb.connection;
 
-import io.rejoindb.connection.session.RequestCountLimit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import io.rejoindb.connection.session.ConnectionContext;
 import io.rejoindb.connection.session.ConnectionOptions;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
+import io.rejoindb.connection.session.RequestCountLimit;
 import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.Reply;
@@ -107,7 +107,7 @@ class ClientPortTest {
     client.send(Collections.nCopies(16, "WRITE 1").toArray(String[]::new));
     await().until(limit::isReached);
 
-    backend.connection.execute(() -> ((ManagedConnection) backend.connection).fail(new IOException("reset")));
+    backend.connection.execute(() -> backend.connection.fail(new IOException("reset")));
     await().until(() -> context.loops().getConnectionCount() == 0);
     // The second task follows those that the close has queued.
     for (int count = 0; count < 2; count++) {

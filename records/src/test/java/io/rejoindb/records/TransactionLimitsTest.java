@@ -1,12 +1,12 @@
 package io.rejoindb.records;
 
-import io.rejoindb.records.request.Request;
 import static io.rejoindb.records.SchedulingTest.createCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.platform.memory.MemoryBudget;
 import io.rejoindb.records.execution.session.Workers;
+import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;
@@ -124,10 +124,12 @@ class TransactionLimitsTest {
   void streamedRangesReserveTheRecordsThatTheyKeep() {
     replica.call("RPUSH {t}a" + " 0123456789".repeat(100));
 
-    Request request = startTransaction(Collections.nCopies(2000, "LRANGE {t}a 0 -1")).calls.getFirst().request;
+    Request request =
+        startTransaction(Collections.nCopies(2000, "LRANGE {t}a 0 -1")).calls.getFirst().request;
 
     // The reservation of 384 KiB for the first replies covers fewer than 100 of the commands.
-    assertThat(request.getReplyMemory().getResources().getReservation().getBytes()).isGreaterThan(1900 * (1500 + 1024));
+    assertThat(request.getReplyMemory().getResources().getReservation().getBytes())
+        .isGreaterThan(1900 * (1500 + 1024));
   }
 
   @Test

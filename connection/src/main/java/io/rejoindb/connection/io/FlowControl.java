@@ -1,17 +1,17 @@
 package io.rejoindb.connection.io;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.RequestCountLimit;
+import java.util.concurrent.TimeUnit;
 
 /** Bounds the number of requests that one connection has in progress. */
 public final class FlowControl {
   private static final int MAX_QUEUED_COUNT = 4_096;
-private static final long RELEASE_CHECK_MILLIS = 100;
+  private static final long RELEASE_CHECK_MILLIS = 100;
 
-/** Outlasts an overload's queue, but lets no stuck request slow other connections for good. */
-private static final int MAX_RELEASE_CHECK_COUNT = 300;
+  /** Outlasts an overload's queue, but lets no stuck request slow other connections for good. */
+  private static final int MAX_RELEASE_CHECK_COUNT = 300;
 
   private final Channel channel;
   private final ClientSession session;
@@ -19,7 +19,7 @@ private static final int MAX_RELEASE_CHECK_COUNT = 300;
   private final ReplyWriter writer;
   private final RequestCountLimit countLimit;
   private int reservedCount;
-private int releaseCheckCount;
+  private int releaseCheckCount;
 
   public FlowControl(
       Channel channel,
@@ -58,8 +58,14 @@ private int releaseCheckCount;
 
   /** Follows the close. Requests in flight outlive it, and count until their memory is released. */
   public void releaseReservation() {
-    if (reservedCount > 0 && releaseCheckCount++ < MAX_RELEASE_CHECK_COUNT && session.getMemory().requests().getReservedBytes() > 0 && !channel.eventLoop().isShuttingDown()) {
-      var _ = channel.eventLoop().schedule(this::releaseReservation, RELEASE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    if (reservedCount > 0
+        && releaseCheckCount++ < MAX_RELEASE_CHECK_COUNT
+        && session.getMemory().requests().getReservedBytes() > 0
+        && !channel.eventLoop().isShuttingDown()) {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::releaseReservation, RELEASE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     } else {
       reservedCount = countLimit.updateReservation(reservedCount, 0);
     }

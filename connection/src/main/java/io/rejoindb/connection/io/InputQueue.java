@@ -1,10 +1,10 @@
 package io.rejoindb.connection.io;
 
-import io.netty.channel.ChannelConfig;
-import io.rejoindb.connection.session.RequestCountLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.rejoindb.connection.session.RequestCountLimit;
 import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.platform.memory.Reservation;
@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MIN_BUFFER_BYTES = MemoryUse.INPUT.getAllowanceBytes();
   private static final int MAX_BUFFER_BYTES = 64 << 10;
-  /** Applies while few requests may be decoded, so that the rest of a larger read would wait here. */
+
+  /**
+   * Applies while few requests may be decoded, so that the rest of a larger read would wait here.
+   */
   private static final int MAX_CONGESTED_BUFFER_BYTES = 4 << 10;
 
   private static final int MAX_READS_PER_EVENT = 16;
@@ -24,12 +27,14 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private final ArrayDeque<ByteBuf> buffers = new ArrayDeque<>(2);
   private final Reservation reservation;
   private final RequestCountLimit countLimit;
-private long capacityBytes;
+  private long capacityBytes;
 
   /** Whether the last read happened although reading is off. */
   private boolean isReadForced;
 
-  public InputQueue(MemoryAccount account, RequestCountLimit countLimit) { super(MAX_READS_PER_EVENT); this.countLimit = countLimit;
+  public InputQueue(MemoryAccount account, RequestCountLimit countLimit) {
+    super(MAX_READS_PER_EVENT);
+    this.countLimit = countLimit;
     reservation = account.createReservation();
   }
 
@@ -53,9 +58,13 @@ private long capacityBytes;
       @Override
       public ByteBuf allocate(ByteBufAllocator allocator) {
         isReadForced = config != null && !config.isAutoRead();
-int expectedBytes =
+        int expectedBytes =
             Math.max(preferredBytes / 2, 4 * Integer.highestOneBit(Math.max(0, lastBytesRead())));
-        preferredBytes = Math.clamp(expectedBytes, MIN_BUFFER_BYTES, countLimit.isReached() ? MAX_CONGESTED_BUFFER_BYTES : MAX_BUFFER_BYTES);
+        preferredBytes =
+            Math.clamp(
+                expectedBytes,
+                MIN_BUFFER_BYTES,
+                countLimit.isReached() ? MAX_CONGESTED_BUFFER_BYTES : MAX_BUFFER_BYTES);
         boolean isReserved = reservation.tryResize(capacityBytes + preferredBytes);
         return allocator.ioBuffer(isReserved ? preferredBytes : MIN_BUFFER_BYTES);
       }

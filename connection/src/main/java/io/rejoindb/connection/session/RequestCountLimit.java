@@ -11,7 +11,10 @@ public final class RequestCountLimit {
   /** The decoded requests that a connection may hold without being counted. */
   public static final int MIN_ALLOWANCE_REQUEST_COUNT = 8;
 
-  /** What a connection may hold beyond {@link #MAX_REQUEST_COUNT}, until all hold half as much again. */
+  /**
+   * What a connection may hold beyond {@link #MAX_REQUEST_COUNT}, until all hold half as much
+   * again.
+   */
   public static final int ALLOWANCE_REQUEST_COUNT = 256;
 
   public static final int MAX_REQUEST_COUNT = 32_768;
@@ -21,7 +24,10 @@ public final class RequestCountLimit {
   /** Returns whether a connection that holds {@code requestCount} requests may decode another. */
   public boolean hasCapacity(int requestCount) {
     return requestCount < MIN_ALLOWANCE_REQUEST_COUNT
-        || reservedCount.get() < (requestCount < ALLOWANCE_REQUEST_COUNT ? MAX_REQUEST_COUNT * 3 / 2 : MAX_REQUEST_COUNT);
+        || reservedCount.get()
+            < (requestCount < ALLOWANCE_REQUEST_COUNT
+                ? MAX_REQUEST_COUNT * 3 / 2
+                : MAX_REQUEST_COUNT);
   }
 
   /** Returns whether connections are held to their allowances. */

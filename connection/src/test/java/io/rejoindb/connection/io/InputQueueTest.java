@@ -15,12 +15,14 @@ class InputQueueTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyARequestedReadMayExceedAnExhaustedBudget(boolean isReading) {
-    InputQueue input = new InputQueue(new MemoryBudget(0).openAccount(MemoryUse.INPUT), new RequestCountLimit());
+    InputQueue input =
+        new InputQueue(new MemoryBudget(0).openAccount(MemoryUse.INPUT), new RequestCountLimit());
     RecvByteBufAllocator.ExtendedHandle reads = input.newHandle();
     reads.reset(new EmbeddedChannel().config().setAutoRead(isReading));
 
     assertThat(input.addBuffer(reads.allocate(UnpooledByteBufAllocator.DEFAULT))).isTrue();
-    assertThat(input.addBuffer(reads.allocate(UnpooledByteBufAllocator.DEFAULT))).isEqualTo(isReading);
+    assertThat(input.addBuffer(reads.allocate(UnpooledByteBufAllocator.DEFAULT)))
+        .isEqualTo(isReading);
     input.discardAll();
   }
 }

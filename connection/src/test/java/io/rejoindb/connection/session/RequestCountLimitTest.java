@@ -1,22 +1,23 @@
 package io.rejoindb.connection.session;
 
-import io.rejoindb.platform.memory.MemoryUse;
-import io.rejoindb.platform.memory.MemoryBudget;
-import io.rejoindb.connection.io.InputQueue;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
+import io.rejoindb.connection.io.InputQueue;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.platform.memory.MemoryUse;
 import org.junit.jupiter.api.Test;
 
 class RequestCountLimitTest {
   private static final int CONNECTION_COUNT = 2_400;
 
-  @Test 
-void readsAreSmallWhileTheLimitIsReached() {
+  @Test
+  void readsAreSmallWhileTheLimitIsReached() {
     RequestCountLimit limit = new RequestCountLimit();
-    RecvByteBufAllocator.ExtendedHandle reads = new InputQueue(new MemoryBudget(1 << 30).openAccount(MemoryUse.INPUT), limit).newHandle();
+    RecvByteBufAllocator.ExtendedHandle reads =
+        new InputQueue(new MemoryBudget(1 << 30).openAccount(MemoryUse.INPUT), limit).newHandle();
     reads.lastBytesRead(64 << 10);
     assertThat(measureNextRead(reads)).isEqualTo(64 << 10);
 
@@ -39,7 +40,8 @@ void readsAreSmallWhileTheLimitIsReached() {
       totalCount += requestCount;
     }
 
-    assertThat(totalCount).isLessThan(RequestCountLimit.MAX_REQUEST_COUNT * 3 / 2 + 8 * CONNECTION_COUNT);
+    assertThat(totalCount)
+        .isLessThan(RequestCountLimit.MAX_REQUEST_COUNT * 3 / 2 + 8 * CONNECTION_COUNT);
   }
 
   private static int measureNextRead(RecvByteBufAllocator.ExtendedHandle reads) {

@@ -33,7 +33,7 @@ final class HeapSizer {
 
   private long lastCollectionNanos;
   private long liveBytes;
-private long previousOldBytes;
+  private long previousOldBytes;
   private boolean isCompleteCollectionDue;
 
   long getEdenBytes() {
@@ -101,7 +101,7 @@ private long previousOldBytes;
 
   void recordCompleteCollection(long oldBytes) {
     liveBytes = oldBytes;
-previousOldBytes = oldBytes;
+    previousOldBytes = oldBytes;
     peakEdenBytes = edenBytes;
     isCompleteCollectionDue = false;
   }

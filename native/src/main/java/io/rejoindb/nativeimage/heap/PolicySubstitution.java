@@ -32,7 +32,7 @@ final class PolicySubstitution {
     } else {
       State.SIZER.recordYoungCollection(
           System.nanoTime(), oldBytes, Math.min(youngLimit, freeBytes) / 4 * 3);
-State.SIZER.reserveRoomForCopies(oldBytes, policy.getMaximumHeapSize().rawValue());
+      State.SIZER.reserveRoomForCopies(oldBytes, policy.getMaximumHeapSize().rawValue());
     }
     State.spareBytes = State.SIZER.computeSpareBytes(oldBytes, freeBytes);
     LargeChunkPool.getInstance()

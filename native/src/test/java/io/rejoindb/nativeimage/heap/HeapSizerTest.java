@@ -89,8 +89,15 @@ class HeapSizerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 50, false, 103", "100, 112, false, 44", "100, 126, true, 30", "200, 220, false, 16", "200, 251, true, 4"})
-  void collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy(long liveMib, long oldMib, boolean isExpected, long expectedEdenMib) {
+  @CsvSource({
+    "20, 50, false, 103",
+    "100, 112, false, 44",
+    "100, 126, true, 30",
+    "200, 220, false, 16",
+    "200, 251, true, 4"
+  })
+  void collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy(
+      long liveMib, long oldMib, boolean isExpected, long expectedEdenMib) {
     fillEdenRepeatedly(4096, 256);
     sizer.recordCompleteCollection(liveMib << 20);
 

@@ -334,9 +334,15 @@ public class KeyspaceReader {
     return pinnedRows;
   }
 
-  /** Returns a source of the elements that {@code reader}, which retains {@code retainedBytes}, reads from the present {@code ranges}. */
+  /**
+   * Returns a source of the elements that {@code reader}, which retains {@code retainedBytes},
+   * reads from the present {@code ranges}.
+   */
   public final Reply.ElementSource pinElements(
-      List<RowRange> ranges, long retainedBytes, Function<KeyspaceReader, Reply> reader, Runnable onSuspend) {
+      List<RowRange> ranges,
+      long retainedBytes,
+      Function<KeyspaceReader, Reply> reader,
+      Runnable onSuspend) {
     if (resources != null) {
       resources.holdBytes(retainedBytes);
       pinnedBytes += retainedBytes;

@@ -1,14 +1,14 @@
 package io.rejoindb.resp.search;
 
-import java.util.Comparator;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -35,6 +35,7 @@ final class QueryParser {
   private final byte[] text;
   private final Map<String, byte[]> parameters;
   private final IndexDefinition definition;
+
   /** Lets the conditions share the ranges of each encoded tag, which may be a large parameter. */
   private final Map<byte[], SearchQuery.ValueRange> rangesByTag = new TreeMap<>(IndexValues.ORDER);
 
@@ -92,7 +93,8 @@ final class QueryParser {
   }
 
   private List<SearchQuery.ValueRange> parseTags(IndexField field) {
-    TreeSet<SearchQuery.ValueRange> ranges = new TreeSet<>(Comparator.comparing(SearchQuery.ValueRange::start, IndexValues.ORDER));
+    TreeSet<SearchQuery.ValueRange> ranges =
+        new TreeSet<>(Comparator.comparing(SearchQuery.ValueRange::start, IndexValues.ORDER));
     do {
       byte[] tag = readTag();
       byte[] encoded = IndexValues.encodeTag(tag, 0, tag.length, field.isCaseSensitive());
@@ -103,7 +105,9 @@ final class QueryParser {
         throw new SearchException(
             "a query has at most %d tags, of at most %d bytes", MAX_TAG_COUNT, MAX_QUERY_BYTES);
       }
-      listSpellings(encoded, field).forEach(spelling -> ranges.add(rangesByTag.computeIfAbsent(spelling, this::createTagRange)));
+      listSpellings(encoded, field)
+          .forEach(
+              spelling -> ranges.add(rangesByTag.computeIfAbsent(spelling, this::createTagRange)));
     } while (trySkip('|'));
     skip('}', "'|' or '}'; escape '*', '{' and '\"' in a tag, since patterns are not supported");
     return List.copyOf(ranges);
@@ -117,7 +121,8 @@ final class QueryParser {
 
   private static void checkTagBytes(long byteCount) {
     if (byteCount > MAX_TOTAL_TAG_BYTES) {
-      throw new SearchException("the distinct tags of a query have at most %d bytes", MAX_TOTAL_TAG_BYTES);
+      throw new SearchException(
+          "the distinct tags of a query have at most %d bytes", MAX_TOTAL_TAG_BYTES);
     }
   }
 
@@ -132,7 +137,7 @@ final class QueryParser {
     }
     spellingCount += (int) count;
     checkTagBytes(count * tag.length);
-return FinalSigmas.listSpellings(tag, sigmaOffsets);
+    return FinalSigmas.listSpellings(tag, sigmaOffsets);
   }
 
   private byte[] readTag() {

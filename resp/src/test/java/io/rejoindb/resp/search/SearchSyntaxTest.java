@@ -1,6 +1,5 @@
 package io.rejoindb.resp.search;
 
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -138,21 +138,35 @@ class SearchSyntaxTest {
   void conditionsShareARepeatedParameter() {
     SearchQuery query = parseWithLargeParameters("@state:{$0}".repeat(32));
 
-    assertThat(query.conditions()).hasSize(32).allSatisfy(condition -> assertThat(condition.ranges().get(0)).isSameAs(query.conditions().get(0).ranges().get(0)));
+    assertThat(query.conditions())
+        .hasSize(32)
+        .allSatisfy(condition ->
+            assertThat(condition.ranges().get(0))
+                .isSameAs(query.conditions().get(0).ranges().get(0)));
   }
 
   /** The parameters are named 0 to 39. */
   private static SearchQuery parseWithLargeParameters(String query) {
-    Stream<String> parameters = IntStream.range(0, 40).boxed().flatMap(index -> Stream.of(index.toString(), index + "t".repeat(65_000)));
-    List<byte[]> arguments = Stream.concat(Stream.of("orders", query, "PARAMS", "80"), parameters).map(word -> encode(word)).toList();
+    Stream<String> parameters =
+        IntStream.range(0, 40)
+            .boxed()
+            .flatMap(index -> Stream.of(index.toString(), index + "t".repeat(65_000)));
+    List<byte[]> arguments =
+        Stream.concat(Stream.of("orders", query, "PARAMS", "80"), parameters)
+            .map(word -> encode(word))
+            .toList();
     return SearchQuery.parse(SearchRequest.parse(arguments), ORDERS);
   }
 
   @Test
   void refusesAQueryThatExpandsBeyondItsLimits() {
-    String allParameters = IntStream.range(0, 40).mapToObj(index -> "$" + index).collect(Collectors.joining("|", "@state:{", "}"));
+    String allParameters =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "$" + index)
+            .collect(Collectors.joining("|", "@state:{", "}"));
 
-    assertThatThrownBy(() -> parseWithLargeParameters(allParameters)).hasMessageContaining("distinct tags");
+    assertThatThrownBy(() -> parseWithLargeParameters(allParameters))
+        .hasMessageContaining("distinct tags");
     assertThatThrownBy(() -> parseQuery("@state:{" + "ως ".repeat(100) + "}"))
         .hasMessageContaining("spellings");
   }

@@ -180,7 +180,8 @@ public final class CollectionReplies {
     }
 
     @Override
-    protected void suspend() { collection = null;
+    protected void suspend() {
+      collection = null;
     }
   }
 
