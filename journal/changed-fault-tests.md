@@ -691,3 +691,6 @@ It cannot be told from a [step of all wall clocks](bugs/clock-step-deletes-keys.
 ## `FLUSHALL` during moves
 
 `GatewayLoad.flushDuringMoves` accepted `UNKNOWNOUTCOME` in every run. It now does so only in runs with a timeout, which is [stricter](bugs/flush-partly-applied-during-move.md).
+## The order in which a simulated operator attends to several groups
+
+A witness on a replaced history now rejoins only after the ballot, which needs every group. One seed in 13,000 waited for it before the operator had looked at the next group. `MoveRun` first attends to every group, and then requires the same convergence of each.

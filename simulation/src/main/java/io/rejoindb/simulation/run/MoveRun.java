@@ -93,9 +93,14 @@ final class MoveRun {
         each -> new Convergence(each.group).requireConvergence(SeededRun.CONVERGENCE_TIMEOUT));
     backups.ifPresent(BackupActivity::start);
     injectFaults();
-    for (Participant participant : participants) {
-      if (SeededRun.waitForConvergence(participant.group) == Verdict.ALL_LOGS_LOST) {
-        SeededRun.requireRebuild(participant.group);
+    // A member with a replaced log rejoins only after a ballot, for which every group needs a
+    // leader.
+    for (boolean defersBallot : new boolean[] {true, false}) {
+      for (Participant participant : participants) {
+        if (SeededRun.waitForConvergence(participant.group, defersBallot)
+            == Verdict.ALL_LOGS_LOST) {
+          SeededRun.requireRebuild(participant.group, defersBallot);
+        }
       }
     }
     environment.loop().runFor(SETTLING_TIME);

@@ -134,25 +134,25 @@ public final class SeededRun {
       convergence.requireConvergence(CONVERGENCE_TIMEOUT);
     }
     new FaultInjector(group, plan.faults(), init).run();
-    Verdict verdict = waitForConvergence(group);
+    Verdict verdict = waitForConvergence(group, false);
     if (verdict == Verdict.CONVERGED
         && environment.counters().getCount(FaultKind.FORCE_RECOVER) == 0) {
       group.checkers().provenReplicas().checkAdmissions();
     }
     if (verdict == Verdict.ALL_LOGS_LOST) {
-      requireRebuild(group);
+      requireRebuild(group, false);
     }
     ballots.requireConfirmation();
     load.finishRun();
     return verdict;
   }
 
-  static void requireRebuild(Group group) {
+  static void requireRebuild(Group group, boolean defersBallot) {
     GroupRebuilder rebuilder = new GroupRebuilder(group);
     for (int count = 0; count < MAX_REBUILD_REQUEST_COUNT; count++) {
       rebuilder.emptyRefusedVolume();
       rebuilder.requestBaseLog(group.scheduler().listDataMembers().getFirst());
-      if (waitForConvergence(group) != Verdict.ALL_LOGS_LOST) {
+      if (waitForConvergence(group, defersBallot) != Verdict.ALL_LOGS_LOST) {
         return;
       }
     }
@@ -162,8 +162,11 @@ public final class SeededRun {
   /**
    * The operator acts only beyond the fault bound, on what a forced recovery left behind, or on a
    * volume that no trusted witness can vouch for.
+   *
+   * @param defersBallot whether to return once the group only awaits a ballot, which needs the
+   *     others
    */
-  static Verdict waitForConvergence(Group group) {
+  static Verdict waitForConvergence(Group group, boolean defersBallot) {
     Environment environment = group.environment();
     Convergence convergence = new Convergence(group);
     Verdict verdict = Verdict.CONVERGED;
@@ -171,6 +174,11 @@ public final class SeededRun {
     while (!convergence.waitUntilConverged(OPERATOR_DELAY)) {
       if (environment.loop().getTime() > deadline) {
         throw convergence.createViolation();
+      }
+      if (defersBallot
+          && group.cluster().listServingCores().stream()
+              .anyMatch(core -> core.getStatus().report().unconfirmed())) {
+        return verdict;
       }
       if (group.operator().detachOtherHistories()) {
         verdict = Verdict.CONVERGED_AFTER_FORCE;
