@@ -160,6 +160,17 @@ class RouterCommandsTest extends ServingFixture {
         .hasSizeLessThan(10);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A token stores at most 200,000 elements",
+      withExceptions = AssertionError.class)
+  void transactionWithATokenReturnsAndDeletesAListOf210000Elements() {
+    callAll(210, _ -> "RPUSH a" + " job".repeat(1_000));
+
+    assertThat(client.call("RJ.ONCE a t RJ.EXEC a DO 4 LRANGE a 0 -1 DO 2 DEL a"))
+        .endsWith(" job] 1]");
+  }
+
   /** Returns a transaction that depends on the present stamp of the key {@code a}. */
   private String watchKey() {
     String stamp = ((Reply.Bulk) callForElements("RJ.WATCH a").getFirst()).toText();

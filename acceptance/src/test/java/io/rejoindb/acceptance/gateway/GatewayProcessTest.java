@@ -405,6 +405,23 @@ class GatewayProcessTest {
     }
   }
 
+  /** Workers of Celery and RQ retry after a connection error or LOADING, and exit after others. */
+  @Test
+  @ExpectedToFail(
+      value = "A blocked command gets the timeout of its attempt as an error reply",
+      withExceptions = AssertionError.class)
+  void blockedWorkerGetsNoFatalErrorInAnOutage() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    TextConnection worker = connect(cluster.startGateway("--timeout=1s"));
+    cluster.killAll();
+
+    try {
+      assertThat(worker.call("BRPOP b 0")).startsWith("LOADING");
+    } catch (EOFException _) {
+      // The libraries reconnect.
+    }
+  }
+
   @Test
   void invalidOptionsAndBusyPortsAreReported() throws Exception {
     LocalCluster cluster = clusters.create(createLayout(1), 0, Map.of());
