@@ -48,9 +48,6 @@ class LibraryRoutingTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A script without keys cannot be told from one that Lettuce has rerouted",
-      withExceptions = AssertionError.class)
   void runsAScriptWithoutKeysOnTheDefaultConnectionOfLettuce() throws IOException {
     startLeader();
     client.callAll("CLIENT SETINFO LIB-NAME Lettuce", "CLUSTER MYID");

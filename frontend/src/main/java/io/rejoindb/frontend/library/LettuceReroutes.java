@@ -60,6 +60,7 @@ public final class LettuceReroutes {
             && hasRequestedNodeId
             && !hasSentKey
             && !command.hasFlag(CommandFlag.PUBLISHES)
+            && !command.hasFlag(CommandFlag.RUNS_SCRIPT)
             && topology.listGroups().size() > 1
         ? UNKNOWN_GROUP_ERROR
         : null;
