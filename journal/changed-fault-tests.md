@@ -694,3 +694,6 @@ It cannot be told from a [step of all wall clocks](bugs/clock-step-deletes-keys.
 ## The order in which a simulated operator attends to several groups
 
 A witness on a replaced history now rejoins only after the ballot, which needs every group. One seed in 13,000 waited for it before the operator had looked at the next group. `MoveRun` first attends to every group, and then requires the same convergence of each.
+## The simulator's model of a limit
+
+The model expected a script's limit to fail only that command of a `MULTI`, which was [the bug](bugs/limit-keeps-rest-of-transaction.md). It now requires the rollback of the whole transaction, and a mutant with the former behavior fails.

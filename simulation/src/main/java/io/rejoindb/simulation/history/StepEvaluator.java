@@ -157,11 +157,10 @@ final class StepEvaluator {
   }
 
   private static ReplyPattern executeOperation(ModelExecution model, Operation operation) {
-    List<ReplyPattern> replies =
-        operation.content.commands().stream().map(model::executeCommand).toList();
+    List<List<String>> commands = operation.content.commands();
     return operation.content.isTransaction()
-        ? new ReplyPattern.Elements(replies)
-        : replies.getFirst();
+        ? model.executeTransaction(commands)
+        : model.executeCommand(commands.getFirst());
   }
 
   private static boolean hasWatchedKeyChanged(

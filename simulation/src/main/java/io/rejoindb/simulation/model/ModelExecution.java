@@ -2,6 +2,7 @@ package io.rejoindb.simulation.model;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +14,7 @@ public final class ModelExecution {
   private final long clockMillis;
   private final long minTimeMillis;
   private ModelState state;
+  private boolean hasExceededLimit;
 
   /**
    * Starts at {@code state}.
@@ -33,6 +35,27 @@ public final class ModelExecution {
    */
   public ModelState getState() {
     return state;
+  }
+
+  /** Executes a {@code MULTI}. A limit undoes all of it, and is its only reply. */
+  public ReplyPattern executeTransaction(List<List<String>> commands) {
+    ModelState initialState = state;
+    List<ReplyPattern> replies = new ArrayList<>();
+    hasExceededLimit = false;
+    for (List<String> command : commands) {
+      replies.add(executeCommand(command));
+      if (hasExceededLimit) {
+        state = initialState;
+        return replies.getLast();
+      }
+    }
+    return new ReplyPattern.Elements(replies);
+  }
+
+  /** Returns the error to throw for a limit. */
+  ModelError exceedLimit() {
+    hasExceededLimit = true;
+    return new ModelError("ERR");
   }
 
   /** Executes a command, which has no effect if it fails. */

@@ -27,7 +27,7 @@ public final class ScriptModel {
     RESULT,
     /** It raises an error, and keeps its effects. */
     ERROR,
-    /** It exceeds a limit, and has no effect. */
+    /** It exceeds a limit, and neither it nor its transaction has an effect. */
     LIMIT
   }
 
@@ -63,7 +63,7 @@ public final class ScriptModel {
     return switch (Ending.valueOf(words.get(ENDING_INDEX))) {
       case RESULT -> new ReplyPattern.Elements(replies);
       case ERROR -> new ReplyPattern.ErrorCode("ERR");
-      case LIMIT -> throw new ModelError("ERR");
+      case LIMIT -> throw model.exceedLimit();
     };
   }
 }

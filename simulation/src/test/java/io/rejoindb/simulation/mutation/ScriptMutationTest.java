@@ -22,8 +22,9 @@ class ScriptMutationTest extends SeededMutationTest {
       delimiter = '~',
       textBlock =
           """
-          a limit keeps the effects ~ ScriptRun ~ throw new CommandException( ~ return Reply.error(
-          a script catches a cache miss ~ CommandCaller ~ } catch (CommandException failure) { ~ } catch (io.rejoindb.store.CacheMissException miss) { return Reply.NULL; } catch (CommandException failure) {
+          a limit keeps the effects ~ ScriptRun ~ throw CommandException.ofRequestLimit( ~ return Reply.error(
+          a transaction continues after a limit ~ handler.TransactionRunner ~ failure.toNestedReply() ~ failure.toReply()
+          a script catches a cache miss ~ CommandCaller ~ reply = failure.toNestedReply(); ~ reply = failure.toNestedReply(); } catch (io.rejoindb.store.CacheMissException miss) { return Reply.NULL;
           """)
   void randomLoadExposesMutant(
       String description, String className, String original, String replacement) throws Exception {
