@@ -670,9 +670,11 @@ Since such a volume now blocks a recovery without the file, the first test delet
 
 The independent test of a renamed hash requires three repeated lines as its set-up, which [no longer occur](bugs/repeated-feed-lines-corrupt-renamed-key.md).
 `CursorFileTest.killBeforeTheCursorIsSavedRepeatsAndLosesNoLine` replaces it. It kills the command when the output is provably ahead of the saved cursor, and requires every change exactly once and in order, which implies a correct mirror.
+
 ## The limit on resends in the simulator
 
 A router now fails a call that was in flight at two servers that ended. The simulated gateways with the long timeout, at which no request may fail, run without that rule (`SimulatedGateway.mayRequestEndServer`), so their checks are unchanged. Those with a short timeout run with it.
+
 ## Witnesses that vouched for an empty volume
 
 An untrusted witness [no longer does](bugs/rolled-back-witness-loses-write.md), so these tests required a recovery that must now wait.
@@ -691,9 +693,17 @@ It cannot be told from a [step of all wall clocks](bugs/clock-step-deletes-keys.
 ## `FLUSHALL` during moves
 
 `GatewayLoad.flushDuringMoves` accepted `UNKNOWNOUTCOME` in every run. It now does so only in runs with a timeout, which is [stricter](bugs/flush-partly-applied-during-move.md).
+
 ## The order in which a simulated operator attends to several groups
 
 A witness on a replaced history now rejoins only after the ballot, which needs every group. One seed in 13,000 waited for it before the operator had looked at the next group. `MoveRun` first attends to every group, and then requires the same convergence of each.
+
 ## The simulator's model of a limit
 
 The model expected a script's limit to fail only that command of a `MULTI`, which was [the bug](bugs/limit-keeps-rest-of-transaction.md). It now requires the rollback of the whole transaction, and a mutant with the former behavior fails.
+
+## Second reading of the flush check and the model of a limit
+
+- `GatewayLoad.flushDuringMoves` is stricter. The half of the runs with a short timeout accept what they did before, and the others no longer accept `UNKNOWNOUTCOME`. No run has a leader of 0.3.0.
+- The model of a limit is as strict: it allows one reply and one state, as before, and the new mutant has the former behavior. The two adapted mutants make the same faults.
+  Only a script's limit is modeled; `LimitRollbackTest` has the others.

@@ -15,3 +15,4 @@ Holding all moves would make them depend on a gateway that can die.
 **Cost.** The deletions take time in proportion to the keys of the groups that were moving, and are not atomic within a slot. At a leader of 0.3.0, a move that outlasts the timeout still leaves a partial flush.
 
 **Test.** The gateway's simulation now accepts `UNKNOWNOUTCOME` for a flush only in runs with a timeout. `GatewayMutationTest` has a mutant without the deletions.
+The case of 0.3.0 is open: a test with such replicas got `UNKNOWNOUTCOME` and kept 23,331 of 30,020 keys. `SequencerTest.flushContinuesWhileAGroupOfAnEarlierReleaseMovesSlots` is expected to fail.

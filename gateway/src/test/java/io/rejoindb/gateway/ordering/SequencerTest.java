@@ -45,6 +45,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted replies to the calls of one connection. The simulator has the random cases. */
 class SequencerTest {
@@ -178,6 +179,22 @@ class SequencerTest {
     sequencer.setIndependentWrites(true);
     answerCall("GET a", ONE);
     assertThat(listCalls()).containsExactly("INCR a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader of 0.3.0 refuses a flush during a move until the call times out",
+      withExceptions = AssertionError.class)
+  void flushContinuesWhileAGroupOfAnEarlierReleaseMovesSlots() {
+    sendPipeline("FLUSHALL");
+    answerMatchingCall("RJ.OWNED .*", Reply.array(Reply.bulk("0-8191"), ONE));
+    answerMatchingCall("RJ.OWNED .*", Reply.array(Reply.bulk("8192-16383"), ONE));
+    answerMatchingCall("RJ.FLUSH .* 0-8191 NOWAIT", Reply.OK);
+    answerMatchingCall("RJ.FLUSH .* NOWAIT", Reply.error("ERR wrong number of arguments"));
+
+    answerMatchingCall("RJ.FLUSH .*", Failures.createNotApplied("this group is moving slots"));
+
+    assertThat(replies).isEmpty();
   }
 
   @Test
@@ -542,6 +559,11 @@ class SequencerTest {
     assertThat(listCalls()).contains(call);
     environment.callbacksByCall.remove(call).accept(reply);
     runTasks();
+  }
+
+  private void answerMatchingCall(String pattern, Reply reply) {
+    answerCall(
+        listCalls().stream().filter(call -> call.matches(pattern)).findFirst().orElseThrow(), reply);
   }
 
   private static final class Environment implements TaskLoop, Upstream, Sequencer.Client {
