@@ -18,5 +18,5 @@ An insertion or lookup searches the ties by their whole content, in O(log n) rea
 
 **Removals.** The feed decodes entries without the store, and a deleted row has only the digest. A removal therefore logs the name, in a `REMOVED_NAME` annotation.
 
-**Cost.** Group format 7. Changing a long member's score rewrites the member, and removing it logs it, so one command removes at most 20 MiB of long members, unless it removes all.
+**Cost.** Group format 7. Changing a long member's score rewrites the member, and removing it logs it, so one command removes at most 20 MiB of long members, unless [little remains](bugs/large-trim-rolls-back-dead-job.md).
 Members of up to 16 KiB are stored as before.

@@ -563,7 +563,8 @@ class SequencerTest {
 
   private void answerMatchingCall(String pattern, Reply reply) {
     answerCall(
-        listCalls().stream().filter(call -> call.matches(pattern)).findFirst().orElseThrow(), reply);
+        listCalls().stream().filter(call -> call.matches(pattern)).findFirst().orElseThrow(),
+        reply);
   }
 
   private static final class Environment implements TaskLoop, Upstream, Sequencer.Client {

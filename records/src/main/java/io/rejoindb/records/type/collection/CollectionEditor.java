@@ -114,14 +114,19 @@ public final class CollectionEditor extends CollectionReader {
     long elementCount = getElementCount();
     if (count == elementCount
         || (count > MAX_INDIVIDUAL_REMOVAL_COUNT && count > elementCount / 2)) {
-      List<HashField> keptElements = readRanks(startRank + count, elementCount - count);
-      clear();
-      keptElements.forEach(element -> putElement(element.name(), element.value()));
+      rewriteWithoutRanks(startRank, count);
       return;
     }
     for (long index = 0; index < count; index++) {
       removeElement(getNameAt(startRank < getElementCount() ? startRank : 0));
     }
+  }
+
+  /** Like {@link #removeRanks}, but only the remaining elements count as read and written. */
+  public void rewriteWithoutRanks(long startRank, long count) {
+    List<HashField> keptElements = readRanks(startRank + count, getElementCount() - count);
+    clear();
+    keptElements.forEach(element -> putElement(element.name(), element.value()));
   }
 
   /** Removes all elements, but keeps the expiry time. */

@@ -1,6 +1,7 @@
 package io.rejoindb.records.type.sortedset;
 
 import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.records.handler.CommandHandlers;
 import io.rejoindb.records.keyspace.KeyspaceReader;
@@ -87,9 +88,23 @@ final class RangeCommands {
       RangeKind.Range range = kind.parseRange(arguments, 2, false);
       CollectionEditor sortedSet = TYPE.openEditor(keyspace, arguments.getKey());
       RankRange ranks = range.findRanks(sortedSet);
-      sortedSet.removeRanks(ranks.start(), ranks.count());
-      sortedSet.save();
-      return Reply.integer(ranks.count());
+      Reply reply = Reply.integer(ranks.count());
+      try {
+        return keyspace.runAtomically(() -> {
+          sortedSet.removeRanks(ranks.start(), ranks.count());
+          sortedSet.save();
+          return reply;
+        });
+      } catch (CommandException failure) {
+        if (failure.getKind() != CommandException.Kind.LIMIT) {
+          throw failure;
+        }
+        // Each removal logs its member, so the remaining members may fit where the removals do not.
+        CollectionEditor restored = TYPE.openEditor(keyspace, arguments.getKey());
+        restored.rewriteWithoutRanks(ranks.start(), ranks.count());
+        restored.save();
+        return reply;
+      }
     };
   }
 
