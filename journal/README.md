@@ -152,6 +152,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [independent-check](independent-check.md): The audit, and what it found
 - [promise-conflicts](promise-conflicts.md): Statements of the manual that contradicted each other
 - [release-checks](release-checks.md): Upgrades, earlier data, applications and the scripts of earlier bugs, on the last build
+- [cost-of-bug-fixes](cost-of-bug-fixes.md): The fixes after 0.3.0, timed against that release
 
 ## Figures of earlier builds
 

@@ -205,7 +205,7 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       for (int index = 0; index < clientCountOption.getClientCount(); index++) {
         RejoinClient client =
-            ClusterClients.createBuilder(config, null)
+            ClusterClients.createBuilderWithFixedSecrets(config)
                 .timeout(timeout)
                 .ioThreadCount(clientThreadCount)
                 .build();

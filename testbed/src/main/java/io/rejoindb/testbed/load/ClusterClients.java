@@ -40,11 +40,7 @@ public final class ClusterClients {
   /** Returns a builder with the credential of {@code role}, if its password file is present. */
   public static ClientBuilder createBuilder(
       ClusterConfig config, @Nullable Path addressFile, AccessRole role) {
-    AddressBook addresses = AddressBook.open(config, addressFile);
-    ClientBuilder builder =
-        RejoinClient.builder()
-            .seeds(() -> listSeeds(config, addresses))
-            .clusterId(config.getClusterId().toString());
+    ClientBuilder builder = createAnonymousBuilder(config, addressFile);
     if (Files.exists(config.getSecrets().getPasswordFile(role))) {
       builder.credential(
           role.getUserName(),
@@ -58,6 +54,28 @@ public final class ClusterClients {
                 new ReloadedValue<>(
                     () -> TextFiles.readText(file), text -> createContext(file, text))));
     return builder;
+  }
+
+  /**
+   * Returns a builder that reads the application's password and the authorities only once. The load
+   * generator needs it, because it also runs around the clients of earlier releases.
+   */
+  public static ClientBuilder createBuilderWithFixedSecrets(ClusterConfig config) {
+    ClientBuilder builder = createAnonymousBuilder(config, null);
+    AccessRole role = AccessRole.APPLICATION;
+    if (Files.exists(config.getSecrets().getPasswordFile(role))) {
+      builder.credential(role.getUserName(), config.getSecrets().readPassword(role));
+    }
+    config.findTlsFiles().ifPresent(files -> builder.tls(files.caFile()));
+    return builder;
+  }
+
+  private static ClientBuilder createAnonymousBuilder(
+      ClusterConfig config, @Nullable Path addressFile) {
+    AddressBook addresses = AddressBook.open(config, addressFile);
+    return RejoinClient.builder()
+        .seeds(() -> listSeeds(config, addresses))
+        .clusterId(config.getClusterId().toString());
   }
 
   private static List<String> listSeeds(ClusterConfig config, AddressBook addresses) {
