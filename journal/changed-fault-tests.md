@@ -707,3 +707,8 @@ The model expected a script's limit to fail only that command of a `MULTI`, whic
 - `GatewayLoad.flushDuringMoves` is stricter. The half of the runs with a short timeout accept what they did before, and the others no longer accept `UNKNOWNOUTCOME`. No run has a leader of 0.3.0.
 - The model of a limit is as strict: it allows one reply and one state, as before, and the new mutant has the former behavior. The two adapted mutants make the same faults.
   Only a script's limit is modeled; `LimitRollbackTest` has the others.
+
+## The coverage of `SeedRangeTest`
+
+On d8d8f23a, none of its 1,000 seeds reached `STORE_DISCARDED`, although 33 of the first 9,600 did. At that rate, 3% of all commits fail by chance.
+The test still requires every fault and decision. It now runs up to 2,000 further seeds while one is missing, and those must pass too. It is weaker about how rare a decision may become.

@@ -11,6 +11,7 @@ import io.rejoindb.simulation.fault.FaultKind;
 import io.rejoindb.simulation.host.RarePath;
 import io.rejoindb.simulation.serving.ServingPath;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,14 +20,23 @@ import org.junit.jupiter.api.Test;
 /** A fixed set of seeds. {@code .ci/run} runs a larger one through {@code scripts/simulate}. */
 class SeedRangeTest {
   private static final int SEED_COUNT = 1_000;
+  private static final int MAX_RANGE_COUNT = 3;
 
   private static Summary summary;
 
   @BeforeAll
   static void runSeeds() {
-    summary = new Summary();
+    summary = runSeedsFrom(0);
+  }
+
+  private static Summary runSeedsFrom(long firstSeed) {
+    Summary results = new Summary();
     new SeedRunner(Runtime.getRuntime().availableProcessors(), RunProfile::ofSeed)
-        .runSeeds(new SeedRange(0, SEED_COUNT), ChronoUnit.FOREVER.getDuration(), summary::add);
+        .runSeeds(
+            new SeedRange(firstSeed, firstSeed + SEED_COUNT),
+            ChronoUnit.FOREVER.getDuration(),
+            results::add);
+    return results;
   }
 
   @Test
@@ -58,6 +68,15 @@ class SeedRangeTest {
                 key -> key != Kind.DIVERGED) // A seed ends at a recovery beyond the fault bound.
             .toList();
 
-    assertThat(expected).filteredOn(key -> summary.countSeedsWith(key) == 0).isEmpty();
+    List<Enum<?>> unreached = new ArrayList<>(expected);
+    unreached.removeIf(key -> summary.countSeedsWith(key) > 0);
+    // The rarest decisions take about 300 seeds each, so a range can lack one by chance.
+    for (int range = 1; range < MAX_RANGE_COUNT && !unreached.isEmpty(); range++) {
+      Summary further = runSeedsFrom((long) range * SEED_COUNT);
+      assertThat(further.getFailures()).isEmpty();
+      unreached.removeIf(key -> further.countSeedsWith(key) > 0);
+    }
+
+    assertThat(unreached).isEmpty();
   }
 }
