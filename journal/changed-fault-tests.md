@@ -665,6 +665,7 @@ Two independent scripts reject the fix. One needs a move to succeed while the so
 `OutdatedGroupChangesTest` replaces both, and has that requirement as an expected failure.
 A second reader found it narrower than the scripts: no rollback used volumes from after the addition, on which the group [did serve](bugs/outdated-group-changes-gives-two-owners.md).
 Since such a volume now blocks a recovery without the file, the first test deletes `watermarks-added` to get a serving group without the file. Its assertions are unchanged.
+A further reader found it as strict: the volumes equal those of a crash before the first saved watermark, and the final rollback never had that file.
 
 ## A kill of `changes` before its cursor is saved
 
@@ -674,6 +675,13 @@ The independent test of a renamed hash requires three repeated lines as its set-
 ## The limit on resends in the simulator
 
 A router now fails a call that was in flight at two servers that ended. The simulated gateways with the long timeout, at which no request may fail, run without that rule (`SimulatedGateway.mayRequestEndServer`), so their checks are unchanged. Those with a short timeout run with it.
+A second reader found this weaker. No real gateway runs without the rule, and the short timeouts of at most 500 ms leave it little time and accept any failure. So no simulated check notices a [needless failure](bugs/follower-counts-as-second-leader.md).
+As strict would be to keep the rule, and accept its error only if two members have led and ended during the call.
+
+## A forgotten writer
+
+Format 7 forgets no writer, so that case of `TimelineTest` now starts in format 6, with unchanged assertions, and a new one checks every mark exactly.
+A second reader found the pair as strict as before. No test upgrades a timeline that has already forgotten a mark.
 
 ## Witnesses that vouched for an empty volume
 

@@ -209,6 +209,10 @@ final class GroupConnections {
     return false;
   }
 
+  boolean isLeaderConnected() {
+    return leaderConnections.values().stream().anyMatch(Connection::isEstablished);
+  }
+
   boolean isLeaderSilent(long nowNanos, long delayNanos) {
     for (Connection connection : leaderConnections.values()) {
       if (connection.getSilenceNanos(nowNanos) > delayNanos) {

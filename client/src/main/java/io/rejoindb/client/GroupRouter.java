@@ -52,7 +52,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   private @Nullable LeaderSearch search;
   private @Nullable Throwable routingFailure;
 
-  /** The last success, or the last time at which no call was pending. */
+  /** The last success or confirmation of the leader, or the last time without a pending call. */
   private long progressNanos;
 
   private boolean hasProgressed;
@@ -190,7 +190,7 @@ final class GroupRouter implements LeaderSearch.Listener {
         || (!shedder.isShedding() && inBackoff.getSize() < MAX_OVERLOAD_RETRIES);
   }
 
-  /** Returns whether calls have been pending for a second, and none has succeeded. */
+  /** Returns whether calls have been pending for a second without a sign of a working leader. */
   boolean isStalled() {
     return isStalled;
   }
@@ -208,8 +208,14 @@ final class GroupRouter implements LeaderSearch.Listener {
     addresses.forEach(this::onMemberHint);
   }
 
+  /** A connected leader that another member follows is only slow, as with a large upload. */
   @Override
-  public void onMemberHint(ServerAddress address) {
+  public void onLeaderHint(ServerAddress address) {
+    hasProgressed |= address.equals(leader) && connections.isLeaderConnected();
+    onMemberHint(address);
+  }
+
+  private void onMemberHint(ServerAddress address) {
     members.remove(address);
     members.add(address);
     if (search != null) {

@@ -24,7 +24,8 @@ final class LeaderSearch {
   interface Listener {
     void onLeaderFound(ServerAddress leader);
 
-    void onMemberHint(ServerAddress address);
+    /** A member has redirected a probe to {@code address}. */
+    void onLeaderHint(ServerAddress address);
 
     void onProbeFailed(Throwable cause);
   }
@@ -173,7 +174,7 @@ final class LeaderSearch {
       connect(hint);
     }
     lastHint = hint;
-    listener.onMemberHint(hint);
+    listener.onLeaderHint(hint);
   }
 
   private void repeatProbe(Connection connection) {

@@ -116,7 +116,8 @@ public final class RoutingEngine {
   }
 
   /**
-   * Returns whether the presumed owner of {@code slot} has answered no pending call for a second.
+   * Returns whether the presumed owner of {@code slot} has answered no pending call for a second,
+   * in which none of its members has named the connected leader.
    */
   public boolean isGroupStalled(int slot) {
     return tracker.hasTopology() && tracker.getRouter(slot).isStalled();

@@ -78,6 +78,31 @@ class RejoinClientTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A router counts each server that ends, whether or not it has led",
+      withExceptions = AssertionError.class)
+  void endOfAServerThatNeverLedDoesNotFailTheCallThatItHeld() throws Exception {
+    first.standby = second;
+    while (second.standbySockets.isEmpty()) {
+      client.execute(WRITE);
+    }
+    first.isSilent = true;
+    second.isSilent = true;
+    second.answersProbes = true;
+    first.dataRequests.clear();
+    CompletableFuture<Long> result = client.submit(WRITE.withTimeout(Duration.ofMinutes(1)));
+    waitUntil(() -> !first.dataRequests.isEmpty());
+    first.close();
+    waitUntil(() -> !second.dataRequests.isEmpty());
+    Thread.sleep(300);
+
+    second.close();
+    third.leader = third;
+
+    assertThat(result).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
   void callIsNotSentToAThirdLeaderAfterTwoHaveEndedWithIt() throws Exception {
     first.isSilent = true;
     second.isSilent = true;

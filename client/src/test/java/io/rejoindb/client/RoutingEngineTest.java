@@ -172,6 +172,31 @@ class RoutingEngineTest {
   }
 
   @Test
+  void groupIsNotStalledWhileAFollowerNamesItsSlowLeader() throws Exception {
+    try (FakeServer follower = new FakeServer();
+        EngineFactory longTimeoutFactory =
+            RejoinClient.builder()
+                .seeds(server.getAddress())
+                .timeout(Duration.ofMinutes(5))
+                .buildEngineFactory()) {
+      follower.leader = server;
+      follower.refusesConnections = true;
+      server.members = List.of(server, follower);
+      server.isSilent = true;
+      engine =
+          longTimeoutFactory.createEngine(
+              resources.createHost(0), "default", null, RespVersion.RESP2, MAX_REPLY_BYTES);
+      CompletableFuture<Reply> write = submit(true, "INCR", "key");
+      waitForStallState(true);
+
+      follower.refusesConnections = false;
+
+      waitForStallState(false);
+      assertThat(write).isNotDone();
+    }
+  }
+
+  @Test
   void closedEngineRefusesCalls() {
     loop.submit(engine::close).syncUninterruptibly();
 
@@ -197,6 +222,12 @@ class RoutingEngineTest {
     CompletableFuture<Reply> result = new CompletableFuture<>();
     loop.execute(() -> engine.submit(Arguments.encodeAll(words), SLOT, isWrite, result::complete));
     return result;
+  }
+
+  private void waitForStallState(boolean isStalled) throws Exception {
+    while (loop.submit(() -> engine.isGroupStalled(SLOT)).get() != isStalled) {
+      Thread.sleep(10);
+    }
   }
 
   private static String getErrorCode(CompletableFuture<Reply> result) {

@@ -206,13 +206,15 @@ class HandshakeTest extends FrontendTestBase {
     assertThat(client.callAll(lostSession, capability, "GET b").getLast())
         .startsWith("-ROLLEDBACK");
 
-    assertThat(server.connect().callAll(session, capability, "GET b").getLast())
-        .startsWith(expected);
+    var otherGateway = server.connect();
+    assertThat(otherGateway.callAll(session, capability, "GET b").getLast()).startsWith(expected);
     assertThat(server.connect().callAll(session, "GET b").getLast()).isEqualTo("nil");
 
     assertThat(client.call("RJ.ACCEPTLOSS")).startsWith("-NOPERM");
     client.call("AUTH administrator " + getPassword(AccessRole.ADMINISTRATOR));
     assertThat(client.call("RJ.ACCEPTLOSS")).isEqualTo("OK");
+    assertThat(otherGateway.call("GET b")).isEqualTo("nil");
+    assertThat(client.call("GET b")).startsWith("-ROLLEDBACK");
     assertThat(client.callAll(session, "GET b").getLast()).isEqualTo("nil");
   }
 

@@ -621,7 +621,14 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
         Runnable verification =
             () -> {
               sessionCheck.verifyWatermark(
-                  watermark, session.history(), readIndex, timeline, storedError);
+                  watermark,
+                  session.history(),
+                  readIndex,
+                  timeline,
+                  storedError,
+                  () ->
+                      session.equals(service.findSession())
+                          && committed.findRollbackError() != null);
               resumeSubmission();
             };
         String proof = sessionCheck.findProof(watermark, session.history(), readIndex, timeline);

@@ -8,6 +8,7 @@ import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.records.request.ClientWatermark;
 import io.rejoindb.resp.Reply;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code RJ.SESSION} has asked one connection to check before it executes requests. */
@@ -15,6 +16,10 @@ public final class SessionCheck {
   private @Nullable ClientWatermark givenWatermark;
   private @Nullable ClientWatermark unverifiedWatermark;
   private @Nullable Reply error;
+
+  /** Is set while {@link #error} is that of the group's proof. */
+  private @Nullable BooleanSupplier isProofStored;
+
   private boolean checksStoredProof;
   private boolean mayStoreProof;
 
@@ -26,6 +31,7 @@ public final class SessionCheck {
     boolean needsCheck = checksStoredProof && mismatchError == null;
     unverifiedWatermark = watermark == null && needsCheck ? ClientWatermark.NONE : watermark;
     error = mismatchError;
+    isProofStored = null;
   }
 
   /**
@@ -39,8 +45,14 @@ public final class SessionCheck {
     resetCheck(givenWatermark, error);
   }
 
-  /** Returns the answer to every data command once the check has failed, and otherwise null. */
+  /**
+   * Returns the answer to every data command once the check has failed, and otherwise null. A check
+   * that only the group's proof has failed starts over when that proof is gone.
+   */
   public @Nullable Reply findError() {
+    if (isProofStored != null && !isProofStored.getAsBoolean()) {
+      resetCheck(givenWatermark, null);
+    }
     return error;
   }
 
@@ -76,18 +88,21 @@ public final class SessionCheck {
    * Decides the check of {@code watermark}, unless the client has replaced it.
    *
    * @param storedError that of the group's proof of a rollback, or null
+   * @param isProofStored returns whether this replica still serves, with such a proof
    */
   void verifyWatermark(
       ClientWatermark watermark,
       History history,
       LogIndex confirmedIndex,
       Timeline timeline,
-      @Nullable String storedError) {
+      @Nullable String storedError,
+      BooleanSupplier isProofStored) {
     if (watermark.equals(unverifiedWatermark)) {
       unverifiedWatermark = null;
       error = watermark.findRollbackError(history, confirmedIndex, timeline);
       if (error == null && checksStoredProof && storedError != null) {
         error = Reply.error(storedError);
+        this.isProofStored = isProofStored;
       }
     }
   }
