@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ArchiveReplayTest.aRebuildCanEndBeforeADamagedSegment`.
+**Test.** `ArchiveReplayTest.aRebuildCanEndBeforeADamagedSegment`, and `RebuildGroupTest.onlyANamedBackupRebuildsAGroupUpToADamagedSegment` for the command.

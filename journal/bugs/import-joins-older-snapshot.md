@@ -10,4 +10,4 @@
 
 **Cost.** A wait, also for a `BGSAVE`, for which `SYNC` would have waited.
 
-**Test.** `ValkeyProtocolTest.waitsUntilTheRunningSnapshotHasEnded`.
+**Test.** `ValkeyProtocolTest.waitsUntilTheRunningSnapshotHasEnded` checks the wait, but passed without the call to it. `ValkeySourceTest` fails without that.

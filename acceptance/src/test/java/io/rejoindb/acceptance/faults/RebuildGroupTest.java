@@ -1,10 +1,12 @@
 package io.rejoindb.acceptance.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.acceptance.fixture.Clusters;
+import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.client.Command;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.IndexSchema;
@@ -14,16 +16,20 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
+import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespEncoder;
 import io.rejoindb.resp.RespVersion;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -114,6 +120,35 @@ class RebuildGroupTest {
         .isEqualTo(largeValue);
     cluster.waitUntilHealthy();
     Cli.assertSucceeds("verify", "--config", configFile);
+  }
+
+  @Test
+  void onlyANamedBackupRebuildsAGroupUpToADamagedSegment() throws Exception {
+    startCluster();
+    Path backups = clusters.createDirectory().resolve("backups");
+    Path configFile = cluster.getConfig().getFile();
+    Cli.assertSucceeds("backup", "--config", configFile, "--directory", backups);
+    List<Path> segments = new ArrayList<>();
+    // Each run of the archiver starts a segment.
+    for (String value : List.of("intact-value", "damaged-value", "later-value")) {
+      client.execute(Commands.set("{b}archived", value));
+      try (Cli _ = Cli.start("archive", "--config", configFile, "--directory", backups)) {
+        Conditions.waitUntil("the archived " + value, () -> findSegment(backups, value).isPresent());
+      }
+      segments.add(findSegment(backups, value).orElseThrow());
+    }
+    assertThat(segments).doesNotHaveDuplicates();
+    String content = Files.readString(segments.get(1), ISO_8859_1);
+    Files.writeString(segments.get(1), content.replace("damaged", "DAMAGED"), ISO_8859_1);
+    restartOn(createEmptyVolumes());
+    Path namedBackup = backups.resolve("backup-000001");
+
+    assertThat(forceRecover(1, "--from-backup", backups)).contains("--from-backup " + namedBackup);
+    forceRecover(0, "--from-backup", namedBackup);
+
+    assertThat(client.execute(Commands.get("{b}archived")).orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo("intact-value");
   }
 
   @Test
@@ -234,6 +269,20 @@ class RebuildGroupTest {
 
     forceRecover(0);
     assertThat(client.execute(Commands.increment(LOST_KEY, 1))).isEqualTo(2);
+  }
+
+  private static Optional<Path> findSegment(Path backups, String value) {
+    try {
+      for (Path file : Directories.listTree(backups)) {
+        if (file.toString().matches(".*/archive/.*\\.log")
+            && Files.readString(file, ISO_8859_1).contains(value)) {
+          return Optional.of(file);
+        }
+      }
+    } catch (IOException _) {
+      // The archiver has renamed a temporary file during the listing.
+    }
+    return Optional.empty();
   }
 
   private void startCluster() throws Exception {

@@ -234,6 +234,31 @@ public record GroupArchive(
     return events;
   }
 
+  /**
+   * Like {@link #readOwnershipEvents}, up to {@code lastIndex}, but reads the intact frames of all
+   * segments instead. An event has the time of its frame.
+   */
+  public List<OwnershipEvent> scanOwnershipEvents(LogIndex backupIndex, LogIndex lastIndex)
+      throws IOException {
+    List<OwnershipEvent> events = new ArrayList<>();
+    LogIndex previousIndex = backupIndex;
+    for (String name : listSegmentsFrom(backupIndex)) {
+      for (ArchiveFrame frame : readSegment(name).frames()) {
+        for (LogEntry entry : frame.entries()) {
+          SlotOwnership ownership = LoggedState.findOwnership(entry);
+          if (ownership != null
+              && entry.index().isAfter(previousIndex)
+              && lastIndex.isAtLeast(entry.index())) {
+            events.add(
+                new OwnershipEvent(group, entry.index(), frame.getEndMillis() + 1, ownership));
+            previousIndex = entry.index();
+          }
+        }
+      }
+    }
+    return events;
+  }
+
   /** Omits the segments that precede one with a valid frame from before {@code index}. */
   public List<String> listSegmentsFrom(LogIndex index) throws IOException {
     List<String> names = listFiles(SEGMENT_SUFFIX);

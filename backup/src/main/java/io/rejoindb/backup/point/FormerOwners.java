@@ -25,44 +25,41 @@ public final class FormerOwners {
   private record State(GroupId group, ArchiveEnd end, SlotOwnership ownership) {}
 
   private final RestorePoint backup;
-  private final List<State> states = new ArrayList<>();
-  private final Map<GroupId, SlotOwnership> lastOwnershipByGroup = new HashMap<>();
+  private final Set<GroupId> damagedGroups;
+
+  /** Filled on demand, so that unreadable files of an unneeded group refuse no rebuild. */
+  private final Map<GroupId, List<State>> statesByGroup = new HashMap<>();
 
   /**
    * The limit of {@code backup} is ignored. The archives of {@code damagedGroups} count up to their
    * first damage.
    */
-  public FormerOwners(RestorePoint backup, Set<GroupId> damagedGroups) throws IOException {
+  public FormerOwners(RestorePoint backup, Set<GroupId> damagedGroups) {
     this.backup = backup;
-    for (GroupId group : backup.manifest().layout().getGroups()) {
-      ArchiveEnd end =
-          damagedGroups.contains(group)
-              ? LatestCut.findIntactEnd(backup, group)
-              : LatestCut.findEnd(backup, group);
-      SlotOwnership ownership = backup.manifest().getOwnership(backup.getBackup(group));
-      for (OwnershipEvent event : selectEnd(group, end).readOwnershipEvents(group)) {
-        LogIndex previousIndex = new LogIndex(event.index().value() - 1);
-        states.add(new State(group, new ArchiveEnd(previousIndex, event.timeMillis()), ownership));
-        ownership = event.ownership();
-      }
-      states.add(new State(group, end, ownership));
-      lastOwnershipByGroup.put(group, ownership);
-    }
+    this.damagedGroups = Set.copyOf(damagedGroups);
   }
 
   /** Returns the slots of which the end of the archive of {@code group} has all rows. */
-  public SlotSet getLastSlots(GroupId group) {
-    SlotOwnership ownership = lastOwnershipByGroup.get(group);
-    return ownership == null
-        ? SlotSet.EMPTY
-        : ownership.moves().stream()
-            .filter(SlotMove::hasCompleteRows)
-            .map(SlotMove::slots)
-            .reduce(ownership.getOwnedSlots(), SlotSet::union);
+  public SlotSet readLastSlots(GroupId group) throws IOException {
+    if (backup.manifest().findGroup(group).isEmpty()) {
+      return SlotSet.EMPTY;
+    }
+    SlotOwnership ownership = readStates(group).getLast().ownership;
+    return ownership.moves().stream()
+        .filter(SlotMove::hasCompleteRows)
+        .map(SlotMove::slots)
+        .reduce(ownership.getOwnedSlots(), SlotSet::union);
   }
 
   /** Returns one copy of each of {@code slots} that any state owns. */
-  public List<Copy> findCopies(SlotSet slots) {
+  public List<Copy> findCopies(SlotSet slots) throws IOException {
+    if (slots.isEmpty()) {
+      return List.of();
+    }
+    List<State> states = new ArrayList<>();
+    for (GroupId group : backup.manifest().layout().getGroups()) {
+      states.addAll(readStates(group));
+    }
     Map<Integer, SlotEpoch> epochBySlot = new HashMap<>();
     for (State state : states) {
       state.ownership.getOwnedSlots().intersect(slots).toBits().stream()
@@ -80,6 +77,28 @@ public final class FormerOwners {
       }
     }
     return copies;
+  }
+
+  /** Returns at least one state, oldest first. */
+  private List<State> readStates(GroupId group) throws IOException {
+    List<State> states = statesByGroup.get(group);
+    if (states != null) {
+      return states;
+    }
+    ArchiveEnd end =
+        damagedGroups.contains(group)
+            ? LatestCut.findIntactEnd(backup, group)
+            : LatestCut.findEnd(backup, group);
+    states = new ArrayList<>();
+    SlotOwnership ownership = backup.manifest().getOwnership(backup.getBackup(group));
+    for (OwnershipEvent event : selectEnd(group, end).recoverOwnershipEvents(group)) {
+      LogIndex previousIndex = new LogIndex(event.index().value() - 1);
+      states.add(new State(group, new ArchiveEnd(previousIndex, event.timeMillis()), ownership));
+      ownership = event.ownership();
+    }
+    states.add(new State(group, end, ownership));
+    statesByGroup.put(group, states);
+    return states;
   }
 
   private RestorePoint selectEnd(GroupId group, ArchiveEnd end) {

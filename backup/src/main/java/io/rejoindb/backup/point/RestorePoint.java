@@ -44,7 +44,11 @@ public record RestorePoint(
 
   /** Returns the ownership of {@code group} at this point, according to its ownership files. */
   public SlotOwnership readOwnership(GroupId group) throws IOException {
-    List<OwnershipEvent> events = readOwnershipEvents(group);
+    return getLastOwnership(group, readOwnershipEvents(group));
+  }
+
+  /** Returns the ownership of {@code group} after {@code events}, which follow its backup. */
+  SlotOwnership getLastOwnership(GroupId group, List<OwnershipEvent> events) {
     return events.isEmpty()
         ? manifest.getOwnership(getBackup(group))
         : events.getLast().ownership();
@@ -166,6 +170,24 @@ public record RestorePoint(
       }
     }
     return getArchive(group).readOwnershipEvents(backupIndex).stream().filter(isIncluded).toList();
+  }
+
+  /**
+   * Like {@link #readOwnershipEvents}, but the segments replace a damaged ownership file, which
+   * only repeats an entry. Their times are inexact, so that needs a limit by index.
+   */
+  List<OwnershipEvent> recoverOwnershipEvents(GroupId group) throws IOException {
+    try {
+      return readOwnershipEvents(group);
+    } catch (AdminException | IOException damage) {
+      ArchiveEnd end =
+          limit instanceof ReplayLimit.Ends(var endByGroup) ? endByGroup.get(group) : null;
+      if (end == null) {
+        throw damage;
+      }
+      return getArchive(group)
+          .scanOwnershipEvents(getBackup(group).position().index(), end.index());
+    }
   }
 
   AdminException describeGap(GroupId group, String cause) {

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -51,17 +52,17 @@ public record AcquiredSlots(
     return addedSlots;
   }
 
-  private SlotSet findUnclaimedSlots(FormerOwners owners) {
+  private SlotSet findUnclaimedSlots(FormerOwners owners) throws IOException {
     long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
     while (true) {
-      List<Optional<SlotSet>> claims =
-          client.observeGroups(client.getConfig().getLayout().getGroups()).stream()
-              .map(view -> findClaimedSlots(view, owners))
-              .toList();
+      List<Optional<SlotSet>> claims = new ArrayList<>();
+      for (GroupView view : client.observeGroups(client.getConfig().getLayout().getGroups())) {
+        claims.add(findClaimedSlots(view, owners));
+      }
       SlotSet slots =
           claims.stream()
               .flatMap(Optional::stream)
-              .reduce(SlotSet.ALL.subtract(owners.getLastSlots(group)), SlotSet::subtract);
+              .reduce(SlotSet.ALL.subtract(owners.readLastSlots(group)), SlotSet::subtract);
       if (slots.isEmpty()
           || claims.stream().allMatch(Optional::isPresent)
           || System.nanoTime() - deadlineNanos > 0) {
@@ -72,7 +73,7 @@ public record AcquiredSlots(
   }
 
   /** Returns the slots that a group will report in the ballot, or nothing if they are unknown. */
-  private Optional<SlotSet> findClaimedSlots(GroupView view, FormerOwners owners) {
+  private Optional<SlotSet> findClaimedSlots(GroupView view, FormerOwners owners) throws IOException {
     boolean needsRebuild =
         rebuiltGroups.contains(view.group())
             || (view.listUnseenMembers().isEmpty()
@@ -80,8 +81,9 @@ public record AcquiredSlots(
                     .allMatch(responder ->
                         responder.core().membership() == null
                             || responder.report().kind() == MemberKind.WITNESS));
-    return view.findCurrentOwnership()
-        .map(SlotOwnership::getOwnedSlots)
-        .or(() -> needsRebuild ? Optional.of(owners.getLastSlots(view.group())) : Optional.empty());
+    Optional<SlotSet> ownedSlots = view.findCurrentOwnership().map(SlotOwnership::getOwnedSlots);
+    return ownedSlots.isEmpty() && needsRebuild
+        ? Optional.of(owners.readLastSlots(view.group()))
+        : ownedSlots;
   }
 }

@@ -102,8 +102,9 @@ class MovedSlotsRestoreTest {
     assertThatThrownBy(() -> exportGroups(7)).hasMessageContaining("have no single owner");
   }
 
-  @Test
-  void aRebuildTakesASlotFromTheLastStateOfItsLatestOwner() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRebuildTakesASlotFromTheLastStateOfItsLatestOwner(boolean damagesOwnershipFiles) throws IOException {
     cluster.getGroup(0).writeKey("{b}archived", 3);
     moveSlots(5.5);
     cluster.getGroup(2).writeKey("{b}later", 11).archiveAt(12);
@@ -112,6 +113,11 @@ class MovedSlotsRestoreTest {
         latestOwner.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(2), new GroupId(1)),
         13);
     RestorePoint point = cluster.getPoints().selectGroupEnd(new GroupId(1));
+    if (damagesOwnershipFiles) {
+      for (Path file : listFiles(backups, ".ownership")) {
+        Files.writeString(file, "damaged");
+      }
+    }
 
     List<String> keys = new ArrayList<>();
     for (FormerOwners.Copy copy :
@@ -124,6 +130,23 @@ class MovedSlotsRestoreTest {
 
     // The fixture's moves copy no rows, so the keys show which group's state was taken.
     assertThat(keys).containsExactly("{b}later");
+  }
+
+  @Test
+  void aRebuildWithoutAcquiredSlotsReadsNoOtherArchive() throws IOException {
+    moveSlots(5.5);
+    GroupId group = new GroupId(1);
+    RestorePoint point = cluster.getPoints().selectGroupEnd(group);
+    // Reading a directory fails, as reading a bad sector does.
+    for (Path segment : listFiles(backups.resolve("archive/group-0"), ".log")) {
+      Files.delete(segment);
+      Files.createDirectory(segment);
+    }
+
+    FormerOwners owners = new FormerOwners(point, Set.of());
+
+    assertThat(owners.readLastSlots(group)).isEqualTo(SlotSet.ofRange(8192, 16383));
+    assertThat(owners.findCopies(SlotSet.EMPTY)).isEmpty();
   }
 
   @Test
@@ -342,6 +365,13 @@ class MovedSlotsRestoreTest {
           config, opened.getPoints(), new MemberName("orders-2-0"), volume, directory);
     }
     return volume;
+  }
+
+  private static List<Path> listFiles(Path root, String suffix) throws IOException {
+    List<Path> files =
+        Directories.listTree(root).stream().filter(file -> file.toString().endsWith(suffix)).toList();
+    assertThat(files).isNotEmpty();
+    return files;
   }
 
   private void moveSlots(double acquisitionSeconds) throws IOException {
