@@ -33,15 +33,17 @@ final class OutputJournal {
    * Lines for {@code offset} of {@code outputPath}, after which the feed is at {@code cursor}.
    *
    * @param baseId identifies the content of the cursor file that the journal continues
+   * @param inode that of the output, which tells a new file from one that lacks its first lines
    */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   private record Batch(
-      String baseId, String outputPath, long offset, String cursor, byte[] lines) {}
+      String baseId, String outputPath, long inode, long offset, String cursor, byte[] lines) {}
 
   private final Path cursorFile;
   private final Path journalFile;
   private final FileChannel output;
   private final String outputPath;
+  private final long outputInode;
   private @Nullable FileChannel journal;
   private String baseId;
 
@@ -51,6 +53,7 @@ final class OutputJournal {
     this.output = output;
     // A parent process may have opened a file that this one cannot reach by its name.
     this.outputPath = outputPath.toFile().getCanonicalPath();
+    outputInode = readInode(outputPath);
     journalFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".pending");
     baseId = computeId(Files.exists(cursorFile) ? Files.readAllBytes(cursorFile) : new byte[0]);
     if (Files.exists(journalFile)) {
@@ -65,7 +68,7 @@ final class OutputJournal {
       TextFiles.replaceFile(journalFile, "", TextFiles.OWNER_ONLY);
       journal = FileChannel.open(journalFile, WRITE);
     }
-    byte[] body = encodeBatch(new Batch(baseId, outputPath, output.size(), cursor, lines));
+    byte[] body = encodeBatch(new Batch(baseId, outputPath, outputInode, output.size(), cursor, lines));
     int checksum = Checksums.compute(ByteBuffer.wrap(body));
     writeBytes(
         journal, ByteBuffer.allocate(HEADER_BYTES).putInt(body.length).putInt(checksum).array());
@@ -98,10 +101,10 @@ final class OutputJournal {
     String cursor = null;
     for (Batch batch; (batch = readBatch(content)) != null && batch.baseId.equals(baseId); ) {
       if (batch.outputPath.equals(outputPath)) {
-        completeBatch(batch, output);
+        completeBatch(batch, output, outputInode);
       } else if (Files.exists(Path.of(batch.outputPath))) {
         try (FileChannel earlierOutput = FileChannel.open(Path.of(batch.outputPath), APPEND)) {
-          completeBatch(batch, earlierOutput);
+          completeBatch(batch, earlierOutput, readInode(Path.of(batch.outputPath)));
           earlierOutput.force(false);
         }
       } else {
@@ -114,9 +117,11 @@ final class OutputJournal {
     }
   }
 
-  private void completeBatch(Batch batch, FileChannel file) throws IOException {
+  private void completeBatch(Batch batch, FileChannel file, long inode) throws IOException {
     long writtenBytes = Math.min(batch.lines.length, file.size() - batch.offset);
-    if (writtenBytes < 0 || !hasPrefix(batch, (int) writtenBytes)) {
+    // A copy with the expected content is accepted, but an empty file has no content to compare.
+    boolean isNewFile = file.size() == 0 && inode != batch.inode;
+    if (writtenBytes < 0 || isNewFile || !hasPrefix(batch, (int) writtenBytes)) {
       throw createChangedOutputError(batch);
     }
     file.position(file.size());
@@ -135,6 +140,10 @@ final class OutputJournal {
     }
   }
 
+  private static long readInode(Path path) throws IOException {
+    return (Long) Files.getAttribute(path, "unix:ino");
+  }
+
   private ConfigException createChangedOutputError(Batch batch) {
     return new ConfigException(
         "the last run was killed while it appended to %s, which has since been moved or changed; put that file back, or delete %s to print the changes after the saved cursor again"
@@ -144,6 +153,7 @@ final class OutputJournal {
   private static byte[] encodeBatch(Batch batch) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream fields = new DataOutputStream(bytes);
+    fields.writeLong(batch.inode);
     fields.writeLong(batch.offset);
     for (byte[] field :
         List.of(
@@ -169,9 +179,10 @@ final class OutputJournal {
         || Checksums.compute(content.slice(content.position(), length)) != checksum) {
       return null;
     }
+    long inode = content.getLong();
     long offset = content.getLong();
     return new Batch(
-        readText(content), readText(content), offset, readText(content), readField(content));
+        readText(content), readText(content), inode, offset, readText(content), readField(content));
   }
 
   private static String readText(ByteBuffer content) {

@@ -139,6 +139,27 @@ class ChangeOutputTest {
   }
 
   @Test
+  void renamedOutputIsRefusedEvenIfNoneOfItsLinesHasASavedCursor(@TempDir Path directory)
+      throws IOException {
+    Path path = directory.resolve("changes");
+    Path cursorFile = directory.resolve("cursor");
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+      ChangeOutput output = new ChangeOutput(file.getFD(), path, false, cursorFile);
+      output.writeChanges(DELETION, "first");
+      output.writeChanges(List.of(), "first");
+    }
+    Path rotatedPath = Files.move(path, directory.resolve("rotated"));
+
+    assertThatThrownBy(() -> openOutput(path, cursorFile)).hasMessageContaining("moved or changed");
+    assertThat(path).isEmptyFile();
+
+    Files.delete(path);
+    Files.move(rotatedPath, path);
+    openOutput(path, cursorFile);
+    assertThat(path).content().hasLineCount(1);
+  }
+
+  @Test
   void replacedCursorFileOutdatesTheJournal(@TempDir Path directory) throws IOException {
     Path cursorFile = directory.resolve("cursor");
     writeUntilKill(directory.resolve("changes"), cursorFile);
