@@ -720,3 +720,6 @@ The model expected a script's limit to fail only that command of a `MULTI`, whic
 
 On d8d8f23a, none of its 1,000 seeds reached `STORE_DISCARDED`, although 33 of the first 9,600 did. At that rate, 3% of all commits fail by chance.
 The test still requires every fault and decision. It now runs up to 2,000 further seeds while one is missing, and those must pass too. It is weaker about how rare a decision may become.
+## A changed DNS record
+
+`DnsFaultsTest` allowed a superseded process 2 minutes to exit, so it passed with the native executable's [DNS cache of 30 s](bugs/native-caches-dns.md). It now allows 15 s. Its steps are unchanged.

@@ -133,7 +133,8 @@ class RebuildGroupTest {
     for (String value : List.of("intact-value", "damaged-value", "later-value")) {
       client.execute(Commands.set("{b}archived", value));
       try (Cli _ = Cli.start("archive", "--config", configFile, "--directory", backups)) {
-        Conditions.waitUntil("the archived " + value, () -> findSegment(backups, value).isPresent());
+        Conditions.waitUntil(
+            "the archived " + value, () -> findSegment(backups, value).isPresent());
       }
       segments.add(findSegment(backups, value).orElseThrow());
     }

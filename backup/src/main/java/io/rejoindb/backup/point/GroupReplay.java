@@ -70,7 +70,8 @@ public final class GroupReplay {
           "slots %s are disputed in this state of group %s, and another group may have newer rows; choose a backup or a time outside the dispute"
               .formatted(disputedSlots, group));
     }
-    SlotSet expectedSlots = point.getLastOwnership(group, point.recoverOwnershipEvents(group)).getOwnedSlots();
+    SlotSet expectedSlots =
+        point.getLastOwnership(group, point.recoverOwnershipEvents(group)).getOwnedSlots();
     if (gap != null && !(ownedSlots.isEmpty() && expectedSlots.isEmpty())) {
       throw gap;
     }

@@ -73,7 +73,8 @@ public record AcquiredSlots(
   }
 
   /** Returns the slots that a group will report in the ballot, or nothing if they are unknown. */
-  private Optional<SlotSet> findClaimedSlots(GroupView view, FormerOwners owners) throws IOException {
+  private Optional<SlotSet> findClaimedSlots(GroupView view, FormerOwners owners)
+      throws IOException {
     boolean needsRebuild =
         rebuiltGroups.contains(view.group())
             || (view.listUnseenMembers().isEmpty()

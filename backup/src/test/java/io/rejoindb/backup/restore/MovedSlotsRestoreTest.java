@@ -104,7 +104,8 @@ class MovedSlotsRestoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRebuildTakesASlotFromTheLastStateOfItsLatestOwner(boolean damagesOwnershipFiles) throws IOException {
+  void aRebuildTakesASlotFromTheLastStateOfItsLatestOwner(boolean damagesOwnershipFiles)
+      throws IOException {
     cluster.getGroup(0).writeKey("{b}archived", 3);
     moveSlots(5.5);
     cluster.getGroup(2).writeKey("{b}later", 11).archiveAt(12);
@@ -130,6 +131,26 @@ class MovedSlotsRestoreTest {
 
     // The fixture's moves copy no rows, so the keys show which group's state was taken.
     assertThat(keys).containsExactly("{b}later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A slot that the group's own archive has is never taken from another",
+      withExceptions = AssertionError.class)
+  void aRebuildTakesAReturnedSlotFromItsLaterOwner() throws IOException {
+    // The archive of group 0 ends before the slots move to group 2 and back.
+    ArchivedCluster.Group laterOwner = cluster.getGroup(2);
+    GroupId group = new GroupId(0);
+    laterOwner.setOwnership(
+        laterOwner.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(1), null), 5);
+    laterOwner.setOwnership(
+        laterOwner.getOwnership().assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(2), group), 7);
+
+    FormerOwners owners = new FormerOwners(cluster.getPoints().selectGroupEnd(group), Set.of());
+
+    assertThat(owners.findCopies(MOVED_SLOTS.subtract(owners.readLastSlots(group))))
+        .extracting(FormerOwners.Copy::group)
+        .containsExactly(new GroupId(2));
   }
 
   @Test
@@ -369,7 +390,9 @@ class MovedSlotsRestoreTest {
 
   private static List<Path> listFiles(Path root, String suffix) throws IOException {
     List<Path> files =
-        Directories.listTree(root).stream().filter(file -> file.toString().endsWith(suffix)).toList();
+        Directories.listTree(root).stream()
+            .filter(file -> file.toString().endsWith(suffix))
+            .toList();
     assertThat(files).isNotEmpty();
     return files;
   }

@@ -68,7 +68,8 @@ final class OutputJournal {
       TextFiles.replaceFile(journalFile, "", TextFiles.OWNER_ONLY);
       journal = FileChannel.open(journalFile, WRITE);
     }
-    byte[] body = encodeBatch(new Batch(baseId, outputPath, outputInode, output.size(), cursor, lines));
+    byte[] body =
+        encodeBatch(new Batch(baseId, outputPath, outputInode, output.size(), cursor, lines));
     int checksum = Checksums.compute(ByteBuffer.wrap(body));
     writeBytes(
         journal, ByteBuffer.allocate(HEADER_BYTES).putInt(body.length).putInt(checksum).array());
