@@ -723,3 +723,10 @@ The test still requires every fault and decision. It now runs up to 2,000 furthe
 ## A changed DNS record
 
 `DnsFaultsTest` allowed a superseded process 2 minutes to exit, so it passed with the native executable's [DNS cache of 30 s](bugs/native-caches-dns.md). It now allows 15 s. Its steps are unchanged.
+## Readers that ask by time
+
+`MessageLogRestartTest.readerStartsAtATimeBeforeTheRestart` was an expected failure, and is removed, because [no reader of this release asks by time](bugs/subscriber-misses-message-around-move.md).
+A second reader found that justified: it asserted on a value that only readers of 0.3.0 use, and showed a needless close, not a loss. A recipient that restarts after it has acquired a slot can still close subscribers; the remaining expected failure has only the case without a move.
+
+In `ChannelMutationTest`, "a new owner is read from now on" moved to `FollowedSlots` with the choice of the start, and "a limit keeps the message" follows a renamed factory method. A new mutant that omitted acquisitions only closed the subscribers, which is allowed, so "an acquisition is dated at the present" replaces it.
+The second reader found them as strict: each keeps its fault and its invariant, and the replaced one was never in a release. No mutant covers the confirmation of a handoff, `areClaimed`.

@@ -54,6 +54,10 @@ public final class MessageHub {
   private final Set<PendingSubscription> pendingSubscriptions = new LinkedHashSet<>();
   private @Nullable MessageReader reader;
   private @Nullable Credential engineCredential;
+
+  /** A subscriber that is closed for this reason may be back before the next tick. */
+  private boolean isEngineRejected;
+
   private long lastUseNanos;
 
   /** The hub's loop, and how it reaches the replicas. */
@@ -223,6 +227,7 @@ public final class MessageHub {
   private RoutingEngine createEngine() {
     Credential credential = members.keySet().iterator().next().findCredential();
     engineCredential = credential;
+    isEngineRejected = false;
     return getNetwork()
         .engines
         .createEngine(
@@ -266,6 +271,7 @@ public final class MessageHub {
 
     @Override
     public void onPasswordRejected() {
+      isEngineRejected = true;
       disconnectSubscribers(this::hasEngineCredential);
     }
 
@@ -287,7 +293,7 @@ public final class MessageHub {
         if (getNetwork().host.getNanos() - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
           closeReader();
         }
-      } else if (members.keySet().stream().noneMatch(this::hasEngineCredential)) {
+      } else if (isEngineRejected || members.keySet().stream().noneMatch(this::hasEngineCredential)) {
         requireNonNull(reader).replaceEngine(createEngine());
       }
     }

@@ -405,6 +405,26 @@ class GatewayProcessTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Only a close ends the refusal of writes, and it waits for the end of the WATCH",
+      withExceptions = AssertionError.class)
+  void forgottenWatchDoesNotProlongTheRefusalOfWrites() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    TextConnection client = connect(cluster.startGateway("--timeout=1s"));
+    client.call("WATCH a");
+    cluster.killAll();
+    client.call("INCR b");
+
+    Thread.sleep(5_000);
+
+    try {
+      assertThat(client.call("INCR b")).doesNotContain("an earlier write");
+    } catch (IOException _) {
+      // A new connection accepts writes.
+    }
+  }
+
   /** Workers of Celery and RQ retry after a connection error or LOADING, and exit after others. */
   @Test
   @ExpectedToFail(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.config.AccessRole;
+import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Secrets;
 import io.rejoindb.consensus.model.GroupId;
@@ -16,12 +17,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** When a subscription starts, and which messages reach it. The tag {@code b} is in group 0. */
 class SubscriptionTest {
@@ -73,26 +77,84 @@ class SubscriptionTest {
     Secrets secrets = cluster.getConfig().getSecrets();
     Path hashesFile = secrets.getPasswordHashesFile();
     String hashes = Files.readString(hashesFile);
-    byte[] oldHash = MessageDigest.getInstance("SHA-256").digest("old".getBytes(UTF_8));
-    Files.writeString(hashesFile, hashes + "\napplication " + HexFormat.of().formatHex(oldHash));
-    List<TextConnection> probes = new ArrayList<>();
+    List<TextConnection> probes = new ArrayList<>(addOldPassword(cluster));
     ServerProcess gateway = cluster.startGateway();
-    for (ServerProcess server : List.of(findLeader(cluster, 0), findLeader(cluster, 1), gateway)) {
-      TextConnection probe = connect(server);
-      Conditions.waitUntil("the added password", () -> tryAuthenticate(probe, "old"));
-      probes.add(probe);
-    }
+    probes.add(connectWithOldPassword(gateway));
     TextConnection subscriber = connect(gateway);
     subscriber.sendPipeline("HELLO 3 AUTH application old", "SUBSCRIBE news");
 
     assertThat(tryAuthenticate(subscriber, secrets.readPassword(AccessRole.APPLICATION))).isTrue();
     Files.writeString(hashesFile, hashes);
-    for (TextConnection probe : probes) {
-      assertThatThrownBy(probe::readReply).hasMessageContaining("closed the connection");
-    }
+    assertClosed(probes);
     connect(gateway).call("PUBLISH news later");
 
     assertThat(subscriber.readReply()).isEqualTo("[message, news, later]");
+  }
+
+  @Test
+  void subscriberThatReturnsWithARejectedPasswordStallsNoOther(@TempDir Path directory)
+      throws Exception {
+    LocalCluster cluster = startCluster();
+    Path hashesFile = cluster.getConfig().getSecrets().getPasswordHashesFile();
+    String hashes = Files.readString(hashesFile);
+    List<TextConnection> probes = addOldPassword(cluster);
+    ServerProcess gateway = cluster.startGateway(copyConfig(cluster.getConfig(), directory));
+    String[] oldCommands = {"AUTH application old", "SUBSCRIBE other"};
+    TextConnection first = connect(gateway);
+    first.sendPipeline(oldCommands);
+    TextConnection subscriber = connect(gateway);
+    subscriber.call("SUBSCRIBE news");
+
+    Files.writeString(hashesFile, hashes);
+    assertClosed(probes);
+    connect(gateway).call("PUBLISH news later");
+    AtomicBoolean isDone = new AtomicBoolean();
+    Thread.startVirtualThread(() -> {
+      assertClosed(List.of(first));
+      while (!isDone.get()) {
+        try (TextConnection next = new TextConnection(gateway)) {
+          next.sendPipeline(oldCommands);
+          next.readReply();
+        } catch (IOException _) {
+          // Like a library, it subscribes again.
+        }
+      }
+    });
+
+    try {
+      assertThat(subscriber.readReply()).isEqualTo("[message, news, later]");
+    } finally {
+      isDone.set(true);
+    }
+  }
+
+  /** Returns a connection to each leader that has used the added password. */
+  private List<TextConnection> addOldPassword(LocalCluster cluster) throws Exception {
+    Path hashesFile = cluster.getConfig().getSecrets().getPasswordHashesFile();
+    byte[] oldHash = MessageDigest.getInstance("SHA-256").digest("old".getBytes(UTF_8));
+    Files.writeString(
+        hashesFile, Files.readString(hashesFile) + "\napplication " + HexFormat.of().formatHex(oldHash));
+    return List.of(connectWithOldPassword(findLeader(cluster, 0)), connectWithOldPassword(findLeader(cluster, 1)));
+  }
+
+  private TextConnection connectWithOldPassword(ServerProcess server) throws IOException {
+    TextConnection client = connect(server);
+    Conditions.waitUntil("the added password", () -> tryAuthenticate(client, "old"));
+    return client;
+  }
+
+  private static void assertClosed(List<TextConnection> clients) {
+    for (TextConnection client : clients) {
+      assertThatThrownBy(client::readReply).hasMessageContaining("closed the connection");
+    }
+  }
+
+  private static ClusterConfig copyConfig(ClusterConfig config, Path directory) throws IOException {
+    Path source = config.getFile().resolveSibling("");
+    for (String name : List.of(ClusterConfig.FILE_NAME, "addresses", "secrets", "secrets/password-hashes")) {
+      Files.copy(source.resolve(name), directory.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    return ClusterConfig.load(directory.resolve(ClusterConfig.FILE_NAME));
   }
 
   private static boolean tryAuthenticate(TextConnection client, String password) {

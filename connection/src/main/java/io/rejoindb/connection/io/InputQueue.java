@@ -29,6 +29,9 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private final RequestCountLimit countLimit;
   private long capacityBytes;
 
+  /** The part of {@link #capacityBytes} that the budget has granted. */
+  private long grantedBytes;
+
   /** Whether the last read happened although reading is off. */
   private boolean isReadForced;
 
@@ -76,12 +79,20 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
    * empties the socket of a client that has shut down its output even while reading is off.
    */
   public boolean addBuffer(ByteBuf bytes) {
+    ByteBuf last = buffers.peekLast();
+    if (last != null && bytes.isReadable() && last.writableBytes() >= bytes.readableBytes()) {
+      // Otherwise each small request would hold the buffer of a whole read.
+      last.writeBytes(bytes);
+      bytes.release();
+      return true;
+    }
     buffers.add(bytes);
     capacityBytes += bytes.capacity();
     boolean isReserved = reservation.tryResize(capacityBytes);
+    grantedBytes = isReserved ? capacityBytes : grantedBytes;
     reservation.forceResize(capacityBytes);
     // A decrypted TLS record can be larger than the read that completed it.
-    return isReserved || (!isReadForced && capacityBytes <= 2 * MAX_BUFFER_BYTES);
+    return isReserved || (!isReadForced && capacityBytes - grantedBytes <= 2 * MAX_BUFFER_BYTES);
   }
 
   /** Reserves a further read until {@link #trimReservation}. Returns false beyond the budget. */
@@ -122,6 +133,7 @@ public final class InputQueue extends DefaultMaxMessagesRecvByteBufAllocator {
   private void removeBuffer() {
     ByteBuf bytes = buffers.remove();
     capacityBytes -= bytes.capacity();
+    grantedBytes = Math.min(grantedBytes, capacityBytes);
     bytes.release();
   }
 }

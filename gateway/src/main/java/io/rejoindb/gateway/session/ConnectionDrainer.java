@@ -24,6 +24,9 @@ final class ConnectionDrainer {
   private boolean hasRecentInput;
   private int checkCount;
 
+  /** Whether only a transaction or a blocked command has kept a check from closing. */
+  private boolean isCloseDeferred;
+
   ConnectionDrainer(Connection connection, TaskLoop loop) {
     this.connection = connection;
     this.loop = loop;
@@ -33,12 +36,12 @@ final class ConnectionDrainer {
     hasRecentInput = true;
   }
 
-  /** Must be called after each pass, which then closes an overdue connection. */
+  /** Must be called after each pass, which then completes a deferred close. */
   void closeWhenDrained() {
     if (!isStarted) {
       isStarted = true;
       scheduleCheck();
-    } else if (checkCount >= MAX_IDLE_CHECK_COUNT && connection.isAtCloseBoundary()) {
+    } else if (isCloseDeferred && connection.isAtCloseBoundary()) {
       connection.getSession().quit();
     }
   }
@@ -58,6 +61,9 @@ final class ConnectionDrainer {
       connection.getSession().quit();
       connection.advance();
     } else {
+      // Without this condition, any read that ends with a request would cut a long pipeline.
+      isCloseDeferred =
+          checkCount == MAX_IDLE_CHECK_COUNT && connection.getInput().isBetweenRequests();
       scheduleCheck();
     }
   }

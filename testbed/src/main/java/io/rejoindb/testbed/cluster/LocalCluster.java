@@ -189,7 +189,13 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts a gateway, and waits until it listens. Only {@link #close} ends it with the others. */
   public ServerProcess startGateway(Address address, String... gatewayOptions)
       throws IOException, InterruptedException {
-    ServerProcess gateway = starter.startGateway(config, address, List.of(gatewayOptions));
+    return startGateway(config, address, gatewayOptions);
+  }
+
+  private ServerProcess startGateway(
+      ClusterConfig gatewayConfig, Address address, String... gatewayOptions)
+      throws IOException, InterruptedException {
+    ServerProcess gateway = starter.startGateway(gatewayConfig, address, List.of(gatewayOptions));
     gateway.waitForEvent("LISTENING", TIMEOUT);
     return gateway;
   }
@@ -197,9 +203,15 @@ public final class LocalCluster implements AutoCloseable {
   /** Like {@link #startGateway(Address, String...)}, on free loopback ports. */
   public ServerProcess startGateway(String... gatewayOptions)
       throws IOException, InterruptedException {
+    return startGateway(config, gatewayOptions);
+  }
+
+  /** Like {@link #startGateway(String...)}, with a configuration of its own. */
+  public ServerProcess startGateway(ClusterConfig gatewayConfig, String... gatewayOptions)
+      throws IOException, InterruptedException {
     PortRange ports = PortRange.reserve(Ports.PORTS_PER_PROCESS);
     portRanges.add(ports);
-    return startGateway(new Address("127.0.0.1", ports.getBasePort()), gatewayOptions);
+    return startGateway(gatewayConfig, new Address("127.0.0.1", ports.getBasePort()), gatewayOptions);
   }
 
   public void startAll() throws IOException, InterruptedException {
