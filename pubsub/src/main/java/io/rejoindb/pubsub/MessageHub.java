@@ -293,7 +293,8 @@ public final class MessageHub {
         if (getNetwork().host.getNanos() - lastUseNanos >= IDLE_TIMEOUT_NANOS) {
           closeReader();
         }
-      } else if (isEngineRejected || members.keySet().stream().noneMatch(this::hasEngineCredential)) {
+      } else if (isEngineRejected
+          || members.keySet().stream().noneMatch(this::hasEngineCredential)) {
         requireNonNull(reader).replaceEngine(createEngine());
       }
     }

@@ -133,8 +133,11 @@ class SubscriptionTest {
     Path hashesFile = cluster.getConfig().getSecrets().getPasswordHashesFile();
     byte[] oldHash = MessageDigest.getInstance("SHA-256").digest("old".getBytes(UTF_8));
     Files.writeString(
-        hashesFile, Files.readString(hashesFile) + "\napplication " + HexFormat.of().formatHex(oldHash));
-    return List.of(connectWithOldPassword(findLeader(cluster, 0)), connectWithOldPassword(findLeader(cluster, 1)));
+        hashesFile,
+        Files.readString(hashesFile) + "\napplication " + HexFormat.of().formatHex(oldHash));
+    return List.of(
+        connectWithOldPassword(findLeader(cluster, 0)),
+        connectWithOldPassword(findLeader(cluster, 1)));
   }
 
   private TextConnection connectWithOldPassword(ServerProcess server) throws IOException {
@@ -151,7 +154,8 @@ class SubscriptionTest {
 
   private static ClusterConfig copyConfig(ClusterConfig config, Path directory) throws IOException {
     Path source = config.getFile().resolveSibling("");
-    for (String name : List.of(ClusterConfig.FILE_NAME, "addresses", "secrets", "secrets/password-hashes")) {
+    for (String name :
+        List.of(ClusterConfig.FILE_NAME, "addresses", "secrets", "secrets/password-hashes")) {
       Files.copy(source.resolve(name), directory.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
     }
     return ClusterConfig.load(directory.resolve(ClusterConfig.FILE_NAME));

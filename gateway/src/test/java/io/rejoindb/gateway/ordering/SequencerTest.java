@@ -111,6 +111,25 @@ class SequencerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Each change of channel waits for the commit of the earlier message",
+      withExceptions = AssertionError.class)
+  void messagesOfManyChannelsNeedFewCommits() {
+    for (int index = 0; index < 100; index++) {
+      sendPipeline("PUBLISH {c" + index + "} m");
+    }
+
+    for (int round = 0; round < 20; round++) {
+      for (String call : List.copyOf(listCalls())) {
+        int batchSize = call.split(" DO ", -1).length - 1;
+        answerCall(call, batchSize == 0 ? ONE : Reply.array(Collections.nCopies(batchSize, ONE)));
+      }
+    }
+
+    assertThat(replies).hasSize(100);
+  }
+
+  @Test
   void messagesOfOneChannelShareABatchWhoseFailureStopsAllLaterWrites() {
     sendPipeline("PUBLISH c 1", "PUBLISH c 2", "INCR a");
     answerCall("RJ.BATCH DO 3 PUBLISH c 1 DO 3 PUBLISH c 2", TIMED_OUT);

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** When a connection closes that is never idle. */
 class ConnectionDrainerTest {
-  private final ClientSession session = new ClientSession(0, "client", Authenticator.NONE, new MemoryBudget(0), 0);
+  private final ClientSession session =
+      new ClientSession(0, "client", Authenticator.NONE, new MemoryBudget(0), 0);
   private final Queue<Runnable> checks = new ArrayDeque<>();
   private final ConnectionDrainer drainer =
       new ConnectionDrainer(createStub(Connection.class), createStub(TaskLoop.class));

@@ -211,7 +211,8 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     PortRange ports = PortRange.reserve(Ports.PORTS_PER_PROCESS);
     portRanges.add(ports);
-    return startGateway(gatewayConfig, new Address("127.0.0.1", ports.getBasePort()), gatewayOptions);
+    return startGateway(
+        gatewayConfig, new Address("127.0.0.1", ports.getBasePort()), gatewayOptions);
   }
 
   public void startAll() throws IOException, InterruptedException {
