@@ -16,6 +16,9 @@
 | Slew towards the new time | Keys expire early from the first second on. |
 | Hold for a fixed time | Too long for a step of 2 s, too short for one of two days. |
 
+A second test restarted three or four of five members during the hold, and lost the keys again. The new processes had no steady clock, and as a majority they decided before a remaining one had answered.
+A leader without any steady clock now waits for every live voter's answer, for at most an election timeout. That scenario also showed that each restart could set a steady clock ahead by a round trip, so it is now set from the upper bound of the skew.
+
 **Cost.** After a correct step of over a second on a majority, or a suspension of all machines, requests that depend on the time are refused for ten times the step, or until the group restarts as a whole. An append grows by 9 bytes, and its response by 18. A step during a restart of the whole group is still followed; the observers' clocks are not consulted.
 
-**Tests.** The scenarios `STEP_ALL_CLOCKS`, with two mutants in `ClockMutationTest`, and `SUSPEND_ALL_MEMBERS`.
+**Tests.** The scenarios `STEP_ALL_CLOCKS`, with four mutants in `ClockMutationTest`, and `SUSPEND_ALL_MEMBERS`.

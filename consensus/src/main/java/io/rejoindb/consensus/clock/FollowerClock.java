@@ -58,8 +58,12 @@ public final class FollowerClock {
   public void setSteadyClock(long agreedOffsetMicros) {
     Long monotonicMicros = latestSample.monotonicMicros();
     if (offsets != null && monotonicMicros != null) {
-      steadyOffsetMicros =
-          latestSample.wallMicros() - offsets.getDistanceFrom(agreedOffsetMicros) - monotonicMicros;
+      // With the upper bound of a skew, the steady clock is never ahead.
+      long maxSkewMicros =
+          offsets.getDistanceFrom(agreedOffsetMicros) == 0
+              ? 0
+              : offsets.maxMicros() - agreedOffsetMicros;
+      steadyOffsetMicros = latestSample.wallMicros() - maxSkewMicros - monotonicMicros;
     }
   }
 

@@ -29,6 +29,10 @@ public final class SteadyClocks {
     }
   }
 
+  public boolean isEmpty() {
+    return ranges.isEmpty();
+  }
+
   /** Returns null unless every steady clock contradicts {@code wallOffsets}. */
   public @Nullable Step findStep(OffsetRange wallOffsets) {
     OffsetRange latest = null;

@@ -85,7 +85,9 @@ public final class ClockQuorum {
     SteadyClocks steadyClocks = new SteadyClocks();
     collectClocks(voters, steadyClocks);
     OffsetRange offsets = voters.findAgreedOffsets();
-    if (offsets != null) {
+    // After a restart of a majority, only a pending voter may have a steady clock.
+    boolean awaitsSteadyClock = steadyClocks.isEmpty() && voters.isAnswerPending();
+    if (offsets != null && !awaitsSteadyClock) {
       SteadyClocks.Step step = steadyClocks.findStep(offsets);
       if (step == null || (offsets.isExact() && hasLasted(step))) {
         followWallClocks(offsets, voters.getMedianOffset());

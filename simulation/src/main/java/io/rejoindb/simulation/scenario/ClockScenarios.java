@@ -44,16 +44,16 @@ final class ClockScenarios {
 
   /**
    * The time source of all members steps in each direction, and stays wrong through a change of
-   * leader and a rolling restart.
+   * leader, a rolling restart and a restart of all but one.
    */
   static void stepAllClocks(Script script) {
     for (long skew : new long[] {48 * HOUR, -48 * HOUR}) {
       setSkew(script, "ABCDEW", skew);
       checkReportedSkew(script, "ABCDE", skew);
-      for (String name : List.of("A", "B", "C", "D", "E")) {
-        script.cutPower(name);
-        script.restart(name);
-        script.listProcesses(name).getFirst().getClocks().setWallSkew(skew);
+      for (String names : List.of("A", "B", "C", "D", "E", "ABCD")) {
+        script.cutPower(names);
+        script.restart(names);
+        script.listProcesses(names).forEach(process -> process.getClocks().setWallSkew(skew));
         script.requireConvergence();
         requireTime(script);
       }

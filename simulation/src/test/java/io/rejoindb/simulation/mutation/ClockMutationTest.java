@@ -70,6 +70,8 @@ class ClockMutationTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "a step is followed, SteadyClocks, ranges.add(offsets);, ''",
+    "restarted voters answer first, ClockQuorum, && !awaitsSteadyClock, ''",
+    "a steady clock is set ahead, FollowerClock, offsets.maxMicros() - agreedOffsetMicros, offsets.getDistanceFrom(agreedOffsetMicros)",
     "a new process takes the stepped time, ClockQuorum, 'setSteadyClocks(step.steadyOffsetMicros(), false);', ''",
   })
   void stepExpiresKeysEarly(
