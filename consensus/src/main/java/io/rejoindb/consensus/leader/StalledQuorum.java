@@ -44,13 +44,14 @@ final class StalledQuorum {
    * form a quorum without them. If too few volumes work even for that, the leader still serves
    * reads.
    *
-   * @param canPromote whether the leader may propose a membership
+   * @param canPromote whether the leader may propose a membership. That does not help a suspended
+   *     member, whose first step needs every voter.
    * @param canRecover whether the current reports suffice for a recovery
    */
   List<MemberName> listBlockingVoters(boolean canPromote, BooleanSupplier canRecover) {
     Membership membership = followers.getMembership();
     if (!isCommitOverdue(membership)
-        || membership.countSeats(seat -> isHolderWorking(seat) && (seat.isVoter() || canPromote))
+        || membership.countSeats(seat -> isHolderWorking(seat) && (seat.isVoter() || (canPromote && !seat.suspended())))
             >= Quorum.getSize(membership)) {
       return List.of();
     }

@@ -189,6 +189,7 @@ public enum Scenario {
       5, 0, Timing.DEFAULT, script -> SuspensionScenarios.replaceFailedVoter(script, "A")),
   RETURN_AFTER_WITNESS_FAILS(
       5, 1, Timing.DEFAULT, script -> SuspensionScenarios.replaceFailedVoter(script, "W")),
+  RETURN_AFTER_DISK_HANGS(5, 1, Timing.DEFAULT, SuspensionScenarios::replaceHungVoter),
   RESTART_BESIDE_SUSPENDED_MEMBERS(
       5, 1, Timing.DEFAULT, SuspensionScenarios::restartBesideSuspendedMembers),
   CLONE_VOTERS_BESIDE_TAKEOVER(

@@ -21,6 +21,15 @@ final class SuspensionScenarios {
     script.requireWrite();
   }
 
+  /** The disk of C hangs just before D and E return, and C goes on answering the leader. */
+  static void replaceHungVoter(Script script) {
+    suspendDAndE(script);
+    script.setDisksHung("C", true);
+    script.heal();
+    script.requireWrite();
+    script.setDisksHung("C", false);
+  }
+
   /** C restarts while D and E are silent, and then all the others do at once. */
   static void restartBesideSuspendedMembers(Script script) {
     suspendDAndE(script);

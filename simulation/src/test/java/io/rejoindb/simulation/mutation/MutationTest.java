@@ -88,6 +88,7 @@ class MutationTest {
     "SWAP_LATEST_LOG_BESIDE_SMALL_DISKS, consensus.replication.ImageFetcher, log.getLastPosition().equals(LogPosition.ZERO), true",
     "RETURN_AFTER_FOLLOWER_FAILS, consensus.recovery.SuspendedSeats, returnedCount > 0, false",
     "RESTART_BESIDE_SUSPENDED_MEMBERS, consensus.membership.MembershipPlanner, skippedMembers.contains(seat.name()), false",
+    "RETURN_AFTER_DISK_HANGS, consensus.leader.StalledQuorum, && !seat.suspended(), ''",
     "START_ON_CORRUPT_VOLUME, consensus.recovery.Evidence, && !isDestroyed(seat), ''",
     "RETURN_INTACT_VOLUMES_BEFORE_BALLOT, consensus.rejoin.Fencing, !report.unconfirmed(), true",
     "RESTART_TWO_BESIDE_HUNG_VOTER, consensus.leader.Leadership, !blockingVoters.isEmpty(), false",
