@@ -20,7 +20,7 @@ A process that is opening its volume has watermarks but no membership yet. It wo
 | Case | Result |
 | --- | --- |
 | No answer has a log | Every name counts. Empty volumes have no watermarks, whatever their names, and a lost group must not block others for good. |
-| A process has refused its volume, or waits for a lock or for space | It has no membership, and counts if M lists it. |
+| A process has refused its volume, or waits for a lock or for space | It has no membership, and counts if M lists it. That [breaks step 3](bugs/retired-observer-counts-beside-swapped-volumes.md). |
 | A sync reached a member that was replaced afterwards | Unchanged: the new member gets the watermark from the group's periodic reports. |
 
 ## Addresses and timeouts

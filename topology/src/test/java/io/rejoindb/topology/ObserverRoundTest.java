@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 asks group 1, whose members are retired, have moved, or are slow. */
 class ObserverRoundTest {
@@ -49,6 +50,18 @@ class ObserverRoundTest {
     startObservers(empty);
 
     assertThat(fetchWatermarks().hasQuorum()).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A process on a refused volume reports no membership, so the retired name's counts",
+      withExceptions = AssertionError.class)
+  void doesNotCountARetiredNameBesideObserversOnRefusedVolumes() {
+    startObservers("0").getFirst().seats = OLD_SEATS;
+    startObservers("23")
+        .forEach(observer -> observer.seats = Seats.createWithoutLog(false, List.of()));
+
+    assertThat(fetchWatermarks().hasQuorum()).isFalse();
   }
 
   @Test

@@ -51,7 +51,8 @@ final class StalledQuorum {
   List<MemberName> listBlockingVoters(boolean canPromote, BooleanSupplier canRecover) {
     Membership membership = followers.getMembership();
     if (!isCommitOverdue(membership)
-        || membership.countSeats(seat -> isHolderWorking(seat) && (seat.isVoter() || (canPromote && !seat.suspended())))
+        || membership.countSeats(seat ->
+            isHolderWorking(seat) && (seat.isVoter() || (canPromote && !seat.suspended())))
             >= Quorum.getSize(membership)) {
       return List.of();
     }
