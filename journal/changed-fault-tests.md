@@ -730,3 +730,7 @@ A second reader found that justified: it asserted on a value that only readers o
 
 In `ChannelMutationTest`, "a new owner is read from now on" moved to `FollowedSlots` with the choice of the start, and "a limit keeps the message" follows a renamed factory method. A new mutant that omitted acquisitions only closed the subscribers, which is allowed, so "an acquisition is dated at the present" replaces it.
 The second reader found them as strict: each keeps its fault and its invariant, and the replaced one was never in a release. No mutant covers the confirmation of a handoff, `areClaimed`.
+On d8d8f23a, none of its 1,000 seeds reached `STORE_DISCARDED`, although 33 of the first 9,600 did. At that rate, 3% of all commits fail by chance. The new `CLOCK_STEP_ENDED` had 10 of those seeds.
+The test still requires every fault and decision. It now runs up to 5,000 further seeds while one is missing, and those must pass too. It is weaker about how rare a decision may become.
+
+`OpenSeedsTest`'s seed 56600436 came to pass without a fix of its cause. The expected failure now also has three seeds that show it on later code.

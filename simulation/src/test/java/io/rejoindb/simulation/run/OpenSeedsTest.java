@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -16,10 +17,12 @@ class OpenSeedsTest {
 
   @Test
   @ExpectedToFail(
-      value = "a blocked client is served over 400 ms late, for an unknown cause",
+      value = "a blocked client is served over 400 ms late, or out of order, for an unknown cause",
       withExceptions = AssertionError.class)
-  void blockedClientIsServedPromptly() {
-    assertSeedPasses(56600436, RunProfile.BLOCKING);
+  void blockedClientIsServedPromptlyAndInOrder() {
+    for (long seed : List.of(56600436L, 488L, 949L, 100681L)) {
+      assertSeedPasses(seed, RunProfile.BLOCKING);
+    }
   }
 
   private static void assertSeedPasses(long seed, RunProfile profile) {

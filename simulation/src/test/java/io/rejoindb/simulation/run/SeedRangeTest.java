@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** A fixed set of seeds. {@code .ci/run} runs a larger one through {@code scripts/simulate}. */
 class SeedRangeTest {
   private static final int SEED_COUNT = 1_000;
-  private static final int MAX_RANGE_COUNT = 3;
+  private static final int MAX_RANGE_COUNT = 6;
 
   private static Summary summary;
 
@@ -70,7 +70,7 @@ class SeedRangeTest {
 
     List<Enum<?>> unreached = new ArrayList<>(expected);
     unreached.removeIf(key -> summary.countSeedsWith(key) > 0);
-    // The rarest decisions take about 300 seeds each, so a range can lack one by chance.
+    // The rarest decisions take about 1,000 seeds each, so a range can lack one by chance.
     for (int range = 1; range < MAX_RANGE_COUNT && !unreached.isEmpty(); range++) {
       Summary further = runSeedsFrom((long) range * SEED_COUNT);
       assertThat(further.getFailures()).isEmpty();
