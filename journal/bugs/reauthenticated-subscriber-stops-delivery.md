@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `SubscriptionTest.deliveriesSurviveAPasswordRotation`. `subscriberThatReturnsWithARejectedPasswordStallsNoOther` has files of hashes that differ.
+**Test.** `SubscriptionTest.deliveriesSurviveAPasswordRotation`. `subscriberThatReturnsWithARejectedPasswordStallsNoOther` has files of hashes that differ, but passed once without the change below, since the stall ends by chance.
 An independent test found that a closed subscriber was usually back before the next comparison, which kept the rejected password in use, for over 45 s in one run. A rejection now forces the change.
