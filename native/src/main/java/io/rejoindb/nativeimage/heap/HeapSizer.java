@@ -73,9 +73,10 @@ final class HeapSizer {
     // What the next young collection promotes is both in the old generation and in its copy.
     long promotedBytes = Math.max(0, oldBytes - previousOldBytes);
     previousOldBytes = oldBytes;
+    // With less growth between them, complete collections take half of a busy leader's time.
     isCompleteCollectionDue |=
         oldBytes + liveBytes + 2 * promotedBytes > maxHeapBytes
-            && oldBytes > liveBytes + Math.max(MIN_OLD_GROWTH_BYTES, liveBytes / 8);
+            && oldBytes > liveBytes + Math.max(MIN_OLD_GROWTH_BYTES, liveBytes / 2);
   }
 
   private long computeAllowedGrowth(long maxEdenBytes) {

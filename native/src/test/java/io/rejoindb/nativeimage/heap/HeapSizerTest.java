@@ -92,9 +92,10 @@ class HeapSizerTest {
   @CsvSource({
     "20, 50, false, 103",
     "100, 112, false, 44",
-    "100, 126, true, 30",
+    "100, 126, false, 30",
+    "100, 151, true, 16",
     "200, 220, false, 16",
-    "200, 251, true, 4"
+    "200, 251, false, 4"
   })
   void collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy(
       long liveMib, long oldMib, boolean isExpected, long expectedEdenMib) {
