@@ -19,6 +19,6 @@ Fewer malloc arenas, without huge pages, still gave 547 MiB with the second buil
 Live small objects of over about a third of the heap still make the copy exceed it.
 
 **A regression before the release.** The early collection first needed only an eighth of growth. Under `SET`s of 60 KB from 2,300 clients, an independent test counted 255 to 267 full collections in 70 s, which took 31 to 32 s; 0.3.0 took 12 s.
-It now needs growth by half, and took 14 s in one run. The load above then peaked at 459 MiB instead of 408. All runs shared eight contended CPUs. That test also found [an open bug](deposed-leader-exhausts-heap.md).
+It now needs growth by half, and took 14 s in one run. The load above then peaked at 459 MiB instead of 408. All runs shared eight contended CPUs. That test also found [another bug](deposed-leader-exhausts-heap.md).
 
 **Tests.** `RequestCountLimitTest`, `InputQueueTest`, `ClientPortTest.requestsOfAClosedConnectionCountUntilTheirMemoryIsReleased` and `HeapSizerTest.collectsTheOldGenerationWhileTheHeapHasRoomForItsCopy`. No test of the project measures the whole process under this load.

@@ -32,7 +32,18 @@ public final class MemoryBudget {
   /** No waiter asks for less, so a release that leaves a smaller share skips them all. */
   private long minWaitingBytes = Long.MAX_VALUE;
 
-  private record Waiter(long bytes, Runnable onAvailable) {}
+  private static final class Waiter {
+    final long bytes;
+    final Runnable onAvailable;
+
+    /** A retry that fails creates a new waiter. Until then, notifications would only pile up. */
+    boolean isNotified;
+
+    Waiter(long bytes, Runnable onAvailable) {
+      this.bytes = bytes;
+      this.onAvailable = onAvailable;
+    }
+  }
 
   private static final class Overcommit {
     final SequencedMap<MemoryAccount, Waiter> waiters = new LinkedHashMap<>();
@@ -161,7 +172,10 @@ public final class MemoryBudget {
       for (Waiter waiter : overcommit.waiters.values()) {
         if (waiter.bytes <= computeShare(promisedBytes, REQUIRED_SHARE_DIVISOR)) {
           promisedBytes += waiter.bytes;
-          waiter.onAvailable.run();
+          if (!waiter.isNotified) {
+            waiter.isNotified = true;
+            waiter.onAvailable.run();
+          }
         } else {
           minWaitingBytes = Math.min(minWaitingBytes, waiter.bytes);
         }

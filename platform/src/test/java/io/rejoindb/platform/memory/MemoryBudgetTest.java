@@ -71,6 +71,24 @@ class MemoryBudgetTest {
     assertThat(overcommit.test(2)).isTrue();
   }
 
+  @Test
+  void notifiesAWaiterOnceUntilItRetries() {
+    List<Reservation> held =
+        Stream.generate(() -> createReservation(MemoryUse.OUTPUT)).limit(4).toList();
+    held.forEach(reservation -> reservation.forceResize(LIMIT_BYTES / 4));
+    List<Integer> notifiedIndexes = new ArrayList<>();
+    IntStream.range(0, 1_000)
+        .forEach(index -> {
+          var _ =
+              createReservation(MemoryUse.REQUESTS)
+                  .resizeOrWait(100_000, () -> notifiedIndexes.add(index));
+        });
+
+    held.forEach(Reservation::release);
+
+    assertThat(notifiedIndexes).isNotEmpty().doesNotHaveDuplicates();
+  }
+
   /** Each task holds a growing request, then also a growing reply, and runs only when notified. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
