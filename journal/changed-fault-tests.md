@@ -734,3 +734,9 @@ On d8d8f23a, none of its 1,000 seeds reached `STORE_DISCARDED`, although 33 of t
 The test still requires every fault and decision. It now runs up to 5,000 further seeds while one is missing, and those must pass too. It is weaker about how rare a decision may become.
 
 `OpenSeedsTest`'s seed 56600436 came to pass without a fix of its cause. The expected failure now also has three seeds that show it on later code.
+
+## Intact prefixes, and small jumps of a clock
+
+- Two cases of `RecoverySourceTest.restoresTheStoreAndTheEntriesBeforeTheDamageInTheNewestSegment`, and one further test, required that nothing is restored before a gap. They now require exactly the prefix, and that the volume still reports the log's later end, on which `force-recover`'s refusal depends.
+- `ProcessClocks` allows the checkers an error of 10 ms for a jump of the monotonic clock, instead of the election timeout.
+- `ClusterRestoreTest` and `MovedSlotsRestoreTest` expect a restored epoch that is higher by two.

@@ -13,4 +13,4 @@ A start uses it whenever the store could be opened. It copies one segment at a t
 
 **Cost.** A start that finds corruption reads the unflushed log again.
 
-**Tests.** In `RecoverySourceTest`: `restoresAStoreThatEndsAfterACorruptBatchOfAnOlderSegment`, `doesNotRestoreTheReplacedEntriesOfAnOlderSegment` and `doesNotRestoreALogWithACorruptUnflushedEntryInAnOlderSegment`.
+**Tests.** In `RecoverySourceTest`: `restoresAStoreThatEndsAfterACorruptBatchOfAnOlderSegment`, `doesNotRestoreTheReplacedEntriesOfAnOlderSegment` and `restoresTheEntriesBeforeACorruptUnflushedOne`.

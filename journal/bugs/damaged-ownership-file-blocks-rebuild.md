@@ -12,4 +12,4 @@
 
 **Cost.** After such damage, that group's segments are read again.
 
-**Test.** `MovedSlotsRestoreTest.aRebuildTakesASlotFromTheLastStateOfItsLatestOwner` and `aRebuildWithoutAcquiredSlotsReadsNoOtherArchive`.
+**Test.** `MovedSlotsRestoreTest.aRebuildTakesASlotFromTheLastStateOfItsLatestOwner` and `aRebuildWithoutAcquiredSlotsNeedsNoOtherArchive`.

@@ -15,6 +15,6 @@ Three related cases are restored too: a truncated newest segment, a store whose 
 **A loss that a running member found** was still not restored: the member records the end that it knew, which the remainder does not reach.
 `Volume.restoreLog` now takes the remainder if that is later than the member's own log, and keeps the recorded end. `force-recover` names both indexes, and proceeds only with `--lost-member`.
 On real processes with a zeroed newest segment, the command failed with or without that option. It now recovers all 310 flushed keys.
-The last case of `restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment` expected the bug. It now expects the remainder and the report of the recorded end.
+The last case of `restoresTheStoreAndTheEntriesBeforeTheDamageInTheNewestSegment` expected the bug. It now expects the remainder and the report of the recorded end.
 
 **Tests.** In `RecoverySourceTest`: `restoresWhatRemainsOfALogThatHasLostItsNewestSegment`, `restoresWhatRemainsOfALogWhoseLossARunningMemberFound`, `doesNotRestoreARemainderOverALongerLog`, `restoresAFlushedStoreWhoseLogDirectoryIsMissing` and `restoresOnlyTheStoreIfALostSegmentReplacedTheRemainingSuffix`.

@@ -8,8 +8,14 @@ Found by an independent test of the operator's tools, on real processes.
 
 **Fix.** Every restored group takes the epoch after the highest one of any group, in the restored backup and all later ones. The archiver takes a backup after each forced recovery.
 
-**Cost.** `version_epoch` in a manifest, and `highest_epoch` in `restore.json`. A forced recovery that no backup in the directory has seen remains unknown, like any history that started elsewhere.
+**Cost.** `version_epoch` in a manifest, and `highest_epoch` in `restore.json`.
 
 **Test.** `MovedSlotsRestoreTest.aRestoredGroupStartsAboveTheEpochOfAnotherGroup`.
 
-**Open.** `MovedSlotsRestoreTest.aRestoredGroupStartsAboveAnEpochThatNoBackupHasSeen` is expected to fail, and shows what remains.
+**Forced recoveries that no backup has seen.** A restore now skips two further epochs, which cover one rebuild or two other forced recoveries (`aRestoredGroupStartsAboveAnEpochThatNoBackupHasSeen`).
+The cost is that a chain of 42 restores, instead of 127, reaches 2^53.
+
+An epoch from the clock does not work. Below 2^53, the clock could advance by at most about 2^22 versions a second, and one forced recovery, which must depend on no clock, skips 194 days of those.
+
+**What remains.** No margin covers every case: the backup directory has the same bytes however often the original was force-recovered without an archiver.
+`aRestoredGroupStartsAboveThreeEpochsThatNoBackupHasSeen` is expected to fail. The random offset in each range still makes equal versions improbable.

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * @param dataNumber the number of the data directory that held the log
  * @param historyId null if the record itself is corrupt
  * @param lastPosition null if the end of the log is unknown
- * @param restorableHistory the log's history if the log may replace the store, or the store the
- *     corrupt part of the log, and otherwise null
+ * @param restorableHistory the log's history if the log may replace the store, or the store and the
+ *     intact entries after it the log, and otherwise null
  * @param previous a log that was set aside before this one and may end later, or null
  */
 public record CorruptLog(
@@ -199,7 +199,7 @@ public record CorruptLog(
   /**
    * Durably creates {@code target} with a copy of the whole log and an empty store, or else of the
    * store and the later entries. Returns the end of the copy, which precedes {@code lastPosition}
-   * if the log has lost its tail, or null if both are missing or corrupt.
+   * if the log has a gap or has lost its tail, or null if both are missing or corrupt.
    */
   @Nullable LogPosition copyLog(
       DataDirectory target, StateStore.Factory stores, LogOptions options, long saltSeed)

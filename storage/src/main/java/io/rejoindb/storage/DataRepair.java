@@ -79,8 +79,8 @@ public final class DataRepair {
   /**
    * Atomically replaces the data by a copy of a later, restorable {@link CorruptLog}, if any. The
    * volume gets the log's history but no generation, so it still matches no membership. Of a log
-   * that has lost its tail it copies the remainder, and still reports the recorded end. Only {@link
-   * Volume#close} may follow.
+   * with a gap or without its tail it copies the intact prefix, and still reports the recorded end.
+   * Only {@link Volume#close} may follow.
    */
   public void restoreLog() throws IOException {
     CorruptLog newest = readCorruptLog();

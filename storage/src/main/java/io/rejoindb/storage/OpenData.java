@@ -83,7 +83,7 @@ record OpenData(Log log, StateStore store, LogSummary summary) implements Closea
     return log.getRange().base().equals(LogPosition.ZERO) ? log.getRange().getLastPosition() : null;
   }
 
-  /** Returns the end of a corrupt log, or null unless the store covers its damage. */
+  /** Returns the end of a corrupt log, or null if the store is corrupt too. */
   private static @Nullable LogPosition findEndAfterStore(
       DataDirectory directory,
       StateStore.Factory stores,

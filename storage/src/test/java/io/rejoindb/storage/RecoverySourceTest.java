@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store and the log of a forced recovery's source overlap, so one may replace the other. */
 class RecoverySourceTest {
@@ -197,17 +196,16 @@ class RecoverySourceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "31, 32, true, true",
-    "31, 32, false, true",
-    "32, 32, true, true",
-    "32, 32, false, true",
-    "33, 33, false, true",
-    "32, 31, true, false",
-    "32, 31, false, false"
+    "31, 32, true",
+    "31, 32, false",
+    "32, 32, true",
+    "32, 32, false",
+    "33, 33, false",
+    "32, 31, true",
+    "32, 31, false"
   })
-  void restoresAStoreOnlyIfItCoversTheDamageInTheNewestSegment(
-      int damagedIndex, int flushedIndex, boolean isRunning, boolean isRestored)
-      throws IOException {
+  void restoresTheStoreAndTheEntriesBeforeTheDamageInTheNewestSegment(
+      int damagedIndex, int flushedIndex, boolean isRunning) throws IOException {
     List<LogEntry> entries = createEntries(1, 31, 33, 100);
     subject.volume.appendEntries(entries);
     // Replacing a suffix starts a segment. Each of these batches takes one block of it.
@@ -226,12 +224,12 @@ class RecoverySourceTest {
     subject.volume.getRepair().restoreLog();
     subject.reopen();
 
-    assertThat(subject.volume.getState().history() != null).isEqualTo(isRestored);
-    assertThat(subject.stores.current.entries).hasSize(isRestored ? flushedIndex : 0);
+    assertThat(subject.volume.getState().history()).isNotNull();
+    assertThat(subject.stores.current.entries).hasSize(flushedIndex);
     boolean isCovered = flushedIndex >= damagedIndex;
     assertThat(subject.readFrom(flushedIndex + 1))
         .isEqualTo(isCovered ? entries.subList(flushedIndex - 30, 3) : List.of());
-    if (isRunning && !isCovered) {
+    if (!isCovered) {
       assertReportsUnrestorableEnd(entries.getLast());
     }
   }
@@ -311,16 +309,6 @@ class RecoverySourceTest {
     reopenAndRestoreLog();
 
     assertThat(subject.readFrom(31)).containsExactly(original.getFirst(), replacement.getFirst());
-  }
-
-  @Test
-  void doesNotRestoreALogWithACorruptUnflushedEntryInAnOlderSegment() throws IOException {
-    flipBit(listSegments("data-1/log").getFirst(), 7 * BLOCK + 40);
-
-    reopenAndRestoreLog();
-
-    assertThat(subject.volume.getState().history()).isNull();
-    assertThat(subject.volume.getRepair().readCorruptLog()).isNotNull();
   }
 
   @ParameterizedTest
@@ -611,15 +599,13 @@ class RecoverySourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A log is restored only if the store covers its damage",
-      withExceptions = AssertionError.class)
   void restoresTheEntriesBeforeACorruptUnflushedOne() throws IOException {
     flipBit(listSegments("data-1/log").getFirst(), 7 * BLOCK + 40);
 
     reopenAndRestoreLog();
 
-    assertThat(subject.readFrom(1)).startsWith(ENTRIES.getFirst());
+    assertThat(subject.readFrom(1)).isEqualTo(ENTRIES.subList(0, 6));
+    assertReportsUnrestorableEnd(ENTRIES.getLast());
   }
 
   private void assertReportsUnrestorableEnd(LogEntry lastEntry) throws IOException {

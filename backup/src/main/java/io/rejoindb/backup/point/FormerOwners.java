@@ -2,6 +2,7 @@ package io.rejoindb.backup.point;
 
 import io.rejoindb.backup.archive.ArchiveEnd;
 import io.rejoindb.backup.archive.OwnershipEvent;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, for each slot, the last state of any group's backup and archive that owns it. */
 public final class FormerOwners {
@@ -27,7 +29,6 @@ public final class FormerOwners {
   private final RestorePoint backup;
   private final Set<GroupId> damagedGroups;
 
-  /** Filled on demand, so that unreadable files of an unneeded group refuse no rebuild. */
   private final Map<GroupId, List<State>> statesByGroup = new HashMap<>();
 
   /**
@@ -39,16 +40,55 @@ public final class FormerOwners {
     this.damagedGroups = Set.copyOf(damagedGroups);
   }
 
-  /** Returns the slots of which the end of the archive of {@code group} has all rows. */
+  /**
+   * Returns the slots of which the end of the archive of {@code group} has all rows, unless another
+   * group's archive has later ones.
+   */
   public SlotSet readLastSlots(GroupId group) throws IOException {
     if (backup.manifest().findGroup(group).isEmpty()) {
       return SlotSet.EMPTY;
     }
     SlotOwnership ownership = readStates(group).getLast().ownership;
-    return ownership.moves().stream()
-        .filter(SlotMove::hasCompleteRows)
-        .map(SlotMove::slots)
-        .reduce(ownership.getOwnedSlots(), SlotSet::union);
+    SlotEpoch[] otherEpochs = findOtherOwnersEpochs(group);
+    BitSet slots = new BitSet();
+    ownership.getOwnedSlots().toBits().stream()
+        .filter(slot ->
+            otherEpochs[slot] == null || !otherEpochs[slot].isAfter(ownership.getEpoch(slot)))
+        .forEach(slots::set);
+    for (SlotMove move : ownership.moves()) {
+      // Another owner in the move's own epoch is its target, which may have written since.
+      if (move.hasCompleteRows()
+          && move.slots().toBits().stream()
+              .allMatch(
+                  slot -> otherEpochs[slot] == null || move.epoch().isAfter(otherEpochs[slot]))) {
+        slots.or(move.slots().toBits());
+      }
+    }
+    return SlotSet.ofBits(slots);
+  }
+
+  /** Returns, by slot, the highest epoch in which a group other than {@code group} owned it. */
+  private @Nullable SlotEpoch[] findOtherOwnersEpochs(GroupId group) {
+    @Nullable SlotEpoch[] epochs = new SlotEpoch[ClusterLayout.SLOT_COUNT];
+    for (GroupId other : backup.manifest().layout().getGroups()) {
+      for (State state : other.equals(group) ? List.<State>of() : tryReadStates(other)) {
+        state.ownership.getOwnedSlots().toBits().stream()
+            .forEach(slot -> {
+              SlotEpoch epoch = state.ownership.getEpoch(slot);
+              epochs[slot] = epochs[slot] == null ? epoch : epoch.max(epochs[slot]);
+            });
+      }
+    }
+    return epochs;
+  }
+
+  /** Returns no state if the files are unreadable, which must not refuse an unrelated rebuild. */
+  private List<State> tryReadStates(GroupId group) {
+    try {
+      return readStates(group);
+    } catch (IOException | RuntimeException _) {
+      return List.of();
+    }
   }
 
   /** Returns one copy of each of {@code slots} that any state owns. */

@@ -13,7 +13,18 @@ import java.util.stream.Stream;
 
 /** Finds the epoch above which a restored group issues its versions. */
 public final class BackupEpochs {
+  /** One rebuild, or two other forced recoveries. */
+  private static final int UNSEEN_EPOCH_COUNT = 2;
+
   private BackupEpochs() {}
+
+  /**
+   * Returns the highest epoch that the original of a restored cluster is assumed to have reached.
+   * Unlike a rebuild, a restore has no observers that know of later forced recoveries.
+   */
+  static int estimateOriginalEpoch(RestorePoint point) throws IOException {
+    return findHighestEpoch(point) + UNSEEN_EPOCH_COUNT;
+  }
 
   /**
    * Returns the highest epoch of versions in the backup of {@code point} and the later ones. A move

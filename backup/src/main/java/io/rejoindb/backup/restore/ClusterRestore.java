@@ -103,7 +103,7 @@ public final class ClusterRestore {
   private static void writeVolumes(
       RestorePoint point, ClusterConfig config, Path directory, Options options)
       throws IOException {
-    int highestEpoch = BackupEpochs.findHighestEpoch(point);
+    int highestEpoch = BackupEpochs.estimateOriginalEpoch(point);
     Path volumes = Files.createDirectory(directory.resolve(VOLUMES_DIRECTORY));
     var _ =
         Parallel.map(

@@ -52,7 +52,7 @@ public final class MemberRestore {
    * @param ends where the replay of each group ends, by its id, if there is no {@code time}
    * @param ownershipRevisions that of each group at the point, by its id; null in the file of an
    *     earlier release
-   * @param highestEpoch as from {@link BackupEpochs#findHighestEpoch}; 0 in such a file
+   * @param highestEpoch as from {@link BackupEpochs#estimateOriginalEpoch}; 0 in such a file
    * @param earlyEndIndexes the last index of each group without slots whose archive does not reach
    *     the time, by its id; null in such a file
    */
@@ -115,7 +115,7 @@ public final class MemberRestore {
             time,
             ends,
             ownershipRevisions,
-            BackupEpochs.findHighestEpoch(point),
+            BackupEpochs.estimateOriginalEpoch(point),
             earlyEndIndexes);
     TextFiles.createFile(
         config.getFile().resolveSibling(FILE_NAME),

@@ -51,7 +51,7 @@ public final class VolumeRestore {
    * Creates the volumes of some members of {@code group} in {@code directories}, which must be
    * empty.
    *
-   * @param highestEpoch as from {@link BackupEpochs#findHighestEpoch}
+   * @param highestEpoch as from {@link BackupEpochs#estimateOriginalEpoch}
    * @param storeCheck may refuse the restored state before any volume is written
    */
   static void restoreVolumes(

@@ -69,7 +69,7 @@ class ClusterRestoreTest {
         VolumeReport report =
             VolumeInspector.inspectVolume(
                 disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
-        assertThat(report.states().get(GROUP).history().epoch()).isEqualTo(epoch + 1);
+        assertThat(report.states().get(GROUP).history().epoch()).isEqualTo(epoch + 3);
       }
     }
   }

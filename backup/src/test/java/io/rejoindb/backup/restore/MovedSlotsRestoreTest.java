@@ -134,9 +134,6 @@ class MovedSlotsRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A slot that the group's own archive has is never taken from another",
-      withExceptions = AssertionError.class)
   void aRebuildTakesAReturnedSlotFromItsLaterOwner() throws IOException {
     // The archive of group 0 ends before the slots move to group 2 and back.
     ArchivedCluster.Group laterOwner = cluster.getGroup(2);
@@ -154,7 +151,7 @@ class MovedSlotsRestoreTest {
   }
 
   @Test
-  void aRebuildWithoutAcquiredSlotsReadsNoOtherArchive() throws IOException {
+  void aRebuildWithoutAcquiredSlotsNeedsNoOtherArchive() throws IOException {
     moveSlots(5.5);
     GroupId group = new GroupId(1);
     RestorePoint point = cluster.getPoints().selectGroupEnd(group);
@@ -345,16 +342,25 @@ class MovedSlotsRestoreTest {
       VolumeReport report =
           VolumeInspector.inspectVolume(
               disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
-      assertThat(report.states().get(new GroupId(2)).history().epoch()).isEqualTo(3);
+      assertThat(report.states().get(new GroupId(2)).history().epoch()).isEqualTo(5);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the backups tell the epochs of the other groups",
-      withExceptions = AssertionError.class)
   void aRestoredGroupStartsAboveAnEpochThatNoBackupHasSeen() throws IOException {
-    cluster.getGroup(1).enterEpoch(2).writeKey("{a}recovered", 9);
+    assertRestoreStartsAboveUnseenEpoch(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restore allows for two epochs that no backup has seen",
+      withExceptions = AssertionError.class)
+  void aRestoredGroupStartsAboveThreeEpochsThatNoBackupHasSeen() throws IOException {
+    assertRestoreStartsAboveUnseenEpoch(3);
+  }
+
+  private void assertRestoreStartsAboveUnseenEpoch(int epoch) throws IOException {
+    cluster.getGroup(1).enterEpoch(epoch).writeKey("{a}recovered", 9);
     archiveAllGroups(10);
 
     try (PortRange unusedPorts = PortRange.reserve(64);
@@ -363,7 +369,7 @@ class MovedSlotsRestoreTest {
       VolumeReport report =
           VolumeInspector.inspectVolume(
               disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
-      assertThat(report.states().get(new GroupId(2)).history().epoch()).isGreaterThan(2);
+      assertThat(report.states().get(new GroupId(2)).history().epoch()).isGreaterThan(epoch);
     }
   }
 

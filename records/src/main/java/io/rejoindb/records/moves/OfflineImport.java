@@ -60,7 +60,7 @@ public final class OfflineImport {
         && (SlotRows.canTransferSlots(rows) || SlotRows.readLastVersion(rows) == 0);
   }
 
-  /** The target must have no complete copy of any of {@code slots}. */
+  /** Replaces any rows that the target has of {@code slots}. */
   public void importSlots(RowReader source, SlotSet slots) throws IOException {
     GroupSettings ownSettings =
         Objects.requireNonNullElse(GroupState.read(target.getLatestRows()).settings(), settings);
@@ -73,9 +73,16 @@ public final class OfflineImport {
       SlotRows.raiseLastVersion(keyspace, SlotRows.readLastVersion(source));
     });
     for (SlotMove move : openKeyspace().getOwnership().listMoves(slots)) {
-      processRows(target.getLatestRows(), SlotRows.listRanges(move.slots()), SlotRows::dropRow);
+      if (!move.isUndecided()) {
+        processRows(target.getLatestRows(), SlotRows.listRanges(move.slots()), SlotRows::dropRow);
+      }
       writeEntry(keyspace -> SlotTransfers.removeMove(keyspace, move));
     }
+    processRows(
+        target.getLatestRows(),
+        SlotRows.listRanges(slots.intersect(openKeyspace().getOwnership().getOwnedSlots())),
+        (keyspace, key, row) ->
+            SlotRows.addKeyCount(keyspace, SlotRows.replaceRow(keyspace, key, null)));
     processRows(
         source,
         SlotRows.listRanges(slots),

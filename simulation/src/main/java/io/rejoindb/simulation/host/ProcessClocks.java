@@ -10,17 +10,18 @@ import io.rejoindb.simulation.kernel.EventLoop;
 public final class ProcessClocks {
   private static final long START_UNIX_TIME = 1_800_000_000 * SECOND;
 
+  /** The documented bound, which a mutant of the product's constant must not change. */
+  private static final long MAX_DIVERGENCE_MICROS = 10_000;
+
   private final EventLoop loop;
-  private final long stallThreshold;
   private long monotonicOffset;
   private long wallSkew;
   private long groupLag;
   private long undetectableError;
 
-  ProcessClocks(EventLoop loop, long monotonicOffset, long stallThreshold) {
+  ProcessClocks(EventLoop loop, long monotonicOffset) {
     this.loop = loop;
     this.monotonicOffset = monotonicOffset;
-    this.stallThreshold = stallThreshold;
   }
 
   /** Returns the correct Unix time in milliseconds. */
@@ -64,7 +65,8 @@ public final class ProcessClocks {
   void stepMonotonic(long duration) {
     monotonicOffset += duration;
     // A wrong wall clock may step back during the pause, and so hide it too.
-    if (Math.abs(duration) <= stallThreshold + MICROSECOND || (duration < 0 && wallSkew != 0)) {
+    if (Math.abs(duration) <= (MAX_DIVERGENCE_MICROS + 1) * MICROSECOND
+        || (duration < 0 && wallSkew != 0)) {
       undetectableError += Math.abs(duration);
     }
   }

@@ -60,11 +60,7 @@ public final class ReplicaProcess {
     this.volume = volume;
     this.address = address;
     this.verificationTime = random.drawLogUniform(EventLoop.MILLISECOND, MAX_VERIFICATION_TIME);
-    this.clocks =
-        new ProcessClocks(
-            environment.loop(),
-            random.nextLong() >> 8,
-            cluster.getSettings().timing().electionTimeout());
+    this.clocks = new ProcessClocks(environment.loop(), random.nextLong() >> 8);
     this.disk =
         new SimulatedDisk(
             volume.getDevice(),

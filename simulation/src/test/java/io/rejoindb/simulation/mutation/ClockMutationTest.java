@@ -56,7 +56,7 @@ class ClockMutationTest {
           a minority suffices ~ VoterClocks ~ this.majority = majority; ~ this.majority = majority - 1;
           samples outlive a stall ~ ClockQuorum ~ progress.getClock().reset(); ~ ''
           an agreement never becomes stale ~ ClockAgreement ~ return null; ~ ''
-          a suspension goes unnoticed ~ ClockReadings ~ || elapsedWallMicros > toMicros(maxGapNanos) ~ ''
+          a suspension goes unnoticed ~ ClockReadings ~ || Math.abs(elapsedWallMicros - toMicros(elapsedNanos)) > MAX_DIVERGENCE_MICROS ~ ''
           """)
   void scenarioExpiresKeysEarly(
       String description, String className, String original, String replacement) throws Exception {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockErrorTest {
+  private static final long JUMP = Scenario.SETTINGS.timing().electionTimeout() / 3;
+
   private final Environment environment = Environment.create(0, Trace.Output.NONE);
   private final Script script =
       new Script(
@@ -44,18 +46,29 @@ class ClockErrorTest {
 
   /** The time of an entry decides whether a restore to an earlier time includes it. */
   @Test
-  @ExpectedToFail(
-      value = "A jump of the monotonic clock below the election timeout is not detected",
-      withExceptions = AssertionError.class)
   void leaderDoesNotServeWithATimeInTheFuture() {
-    long jump = Scenario.SETTINGS.timing().electionTimeout() / 3;
-    leader.advanceClock(jump);
+    leader.advanceClock(JUMP);
 
+    assertTimeIsNotAhead();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An equal jump of both clocks below the election timeout looks like a stall",
+      withExceptions = AssertionError.class)
+  void leaderDoesNotServeWithATimeInTheFutureIfBothClocksJump() {
+    leader.getClocks().setWallSkew(JUMP);
+    leader.advanceClock(JUMP);
+
+    assertTimeIsNotAhead();
+  }
+
+  private void assertTimeIsNotAhead() {
     AgreedTime time = leader.getCore().findAgreedTime();
     long error =
         time == null
             ? 0
             : time.reachedMillis() * MILLISECOND - leader.getClocks().getCorrectUnixTime();
-    assertThat(error).isLessThan(jump / 2);
+    assertThat(error).isLessThan(JUMP / 2);
   }
 }

@@ -1,9 +1,10 @@
 package io.rejoindb.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.LogEntry;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
-import io.rejoindb.platform.disk.CorruptDataException;
 import io.rejoindb.platform.disk.Disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -14,15 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries after {@code base} of the log in {@code directory}, which may be damaged before them
  * and may have lost its tail. It does not modify the log, and reads one segment at a time.
- *
- * <p>The methods throw {@link CorruptDataException} unless the intact batches continue from {@code
- * base} without a gap, or end before it.
  */
 public record IntactSuffix(Disk disk, String directory, LogOptions options, LogPosition base) {
-  private interface EntrySink {
-    void append(List<LogEntry> entries) throws IOException;
-  }
-
   /** The intact batches of a segment. {@code layout} is null if the first one is damaged. */
   private record SegmentContents(@Nullable LogLayout layout, List<LogEntry> entries) {
     /** Returns null if no batch is intact. */
@@ -34,36 +28,33 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
     }
   }
 
-  /** Returns the position of the last entry, or {@code base} if there is none. */
+  /** Returns the position of the last intact entry, or {@code base} if there is none. */
   public LogPosition findLastPosition() throws IOException {
-    return scanEntries(_ -> {});
-  }
-
-  /** Appends the entries to {@code target}, which ends at {@code base}, and returns its new end. */
-  public LogPosition copyEntries(Log target) throws IOException {
-    return scanEntries(target::append);
-  }
-
-  private LogPosition scanEntries(EntrySink sink) throws IOException {
     SegmentContents newest = readNewestSegment();
-    LogLayout layout = newest.layout();
-    if (endsBeforeBase(newest)) {
+    return endsBeforeBase(newest) ? base : requireNonNull(newest.findLastPosition());
+  }
+
+  /**
+   * Appends the entries before the first gap to {@code target}, which ends at {@code base}, and
+   * returns its new end.
+   */
+  public LogPosition copyEntries(Log target) throws IOException {
+    SegmentContents newest = readNewestSegment();
+    if (endsBeforeBase(newest) || !containsBase(newest)) {
       return base;
     }
-    if (!containsBase(newest)) {
-      throw describeGap();
-    }
-    LogPosition last = base;
+    LogLayout layout = newest.layout();
     for (int i = 0; layout != null && i < layout.segments().size() - 1; i++) {
       LogIndex lastIndex = layout.getLastIndex(i);
       if (lastIndex.isAfter(base.index())) {
         List<LogEntry> entries = readSegment(layout.segments().get(i).id()).entries();
         // The next segment has replaced these.
         entries.removeIf(entry -> entry.index().isAfter(lastIndex));
-        last = appendEntries(entries, last, sink);
+        appendEntries(entries, target);
       }
     }
-    return appendEntries(newest.entries(), last, sink);
+    appendEntries(newest.entries(), target);
+    return target.getRange().getLastPosition();
   }
 
   /** A suffix of an earlier term than base was replaced, in a segment that is lost. */
@@ -82,18 +73,15 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
                     && entry.position().term().equals(base.term()));
   }
 
-  /**
-   * Passes on the {@code entries} after base, which must follow {@code last}, and returns the end.
-   */
-  private LogPosition appendEntries(List<LogEntry> entries, LogPosition last, EntrySink sink)
-      throws IOException {
+  /** Appends those of {@code entries} after base that continue {@code target} without a gap. */
+  private void appendEntries(List<LogEntry> entries, Log target) throws IOException {
     entries.removeIf(entry -> base.index().isAtLeast(entry.index()));
-    LogPosition end = entries.isEmpty() ? last : entries.getLast().position();
-    if (end.index().value() != last.index().value() + entries.size()) {
-      throw describeGap();
+    long nextIndex = target.getRange().getLastPosition().index().next().value();
+    int count = 0;
+    while (count < entries.size() && entries.get(count).index().value() == nextIndex + count) {
+      count++;
     }
-    sink.append(entries);
-    return end;
+    target.append(entries.subList(0, count));
   }
 
   /** Returns the newest segment with an intact batch, which may precede the log's end mark. */
@@ -123,12 +111,8 @@ public record IntactSuffix(Disk disk, String directory, LogOptions options, LogP
         entries.addAll(batch.entries());
       }
     } catch (NoSuchFileException _) {
-      throw describeGap();
+      // A missing segment is a gap like any other.
     }
     return new SegmentContents(layout, entries);
-  }
-
-  private CorruptDataException describeGap() {
-    return new CorruptDataException(directory + " has no intact suffix from " + base);
   }
 }
