@@ -6,6 +6,12 @@
 
 **Cause.** The script that completes a job also deletes all excess jobs. It exceeds the fixed limit on a script's work and is rolled back, so the next job meets the same history.
 
-**Open.** No fix has been tried yet. An operator should be able to raise the limits on a script's work and written bytes. A longer script also needs [routers that wait for it](slow-command-blocks-gateway-clients.md).
+**Fix.** The script's commands may do four times the work, while the limit on Lua's own instructions stays. That alone was not enough: the queue's other writes conflicted with the script, and two runs exceeded the gateway's timeout.
+A first attempt that has effects therefore locks its slot at 128 MiB of work, and ends there if it already has a conflict. Writes would have waited for its repeat anyway.
+An operator's setting was rejected, since the default is what fails. The limit on written bytes was expected to come next, but was not reached.
 
-**Test.** `ScriptTest.scriptDeletesAHistoryOf150000Jobs`, expected to fail.
+**Cost.** An endless loop of commands runs four times as long, and now locks its slot if it writes. A gateway of release 0.3.0 resends a script that takes over 5 s.
+
+**Limit.** The cleanup of 150,000 jobs took 8 s on the JVM, on four contended vCPUs. From about 300,000 jobs on, the script is refused without effect. `clean` with a limit removes such a history in steps.
+
+**Tests.** `ScriptTest.scriptDeletesAHistoryOf150000Jobs` and `LongWriteTest.firstAttemptWithEffectsAndUnlimitedWorkLocksItsSlot`.

@@ -11,6 +11,11 @@
 
 **Cost.** One savepoint for each trim. Such a trim first does up to 20 MiB of work in vain, and the change feed shows the whole remaining set.
 
-**Open.** The transaction still fails if the remaining members exceed the limit too; each counts twice, in its row and its rank key. That needs a removal that spans several log entries.
+**Second fix.** If the remaining members exceed the limit too, the trim now fails alone within `EXEC`, as in release 0.3.0, and the job is stored. So do `LTRIM` and `XTRIM`.
+The rollback exists so that no data is deleted unread; a trim returns no data, and a failed one deletes none. In a script or `RJ.TXN` it still rolls back everything, since the error would end the script halfway.
+Sidekiq's second trim, by rank, keeps the set at its maximum size.
 
-**Test.** `SortedSetTrimTest`, whose second case is expected to fail.
+**Open.** That trim still fails; each remaining member counts twice, in its row and its rank key. It needs a removal that spans several log entries.
+Range tombstones with short bounds would fit into one, but the change feed needs the names, and thousands of those tombstones slow RocksDB. Removing a part would be a wrong answer.
+
+**Test.** `SortedSetTrimTest`, in which `trimBeyondTheWriteLimitSucceedsIfMuchRemains` is expected to fail.

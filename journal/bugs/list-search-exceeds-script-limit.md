@@ -6,6 +6,9 @@
 
 **Cause.** One script calls `LREM` for each of up to 100 due messages. `ListSearchCommands` makes two lookups for each element that it passes, so the script exceeds its limit on work, and every retry starts with the same messages.
 
-**Open.** No fix has been tried yet. A search should iterate over the leaves of the rank tree, and count that lower cost. `LPOS` and `LINSERT` share it.
+**Fix.** A request keeps the hash codes of the values that it has passed, so the later searches of a script compare integers and read only the candidates. `LPOS` and `LINSERT` share that.
+The codes belong to one version of the record, which only `LREM` carries forward. A cursor instead of lookups was rejected: it still reads the backlog 100 times, and steps over a queue's tombstones.
 
-**Test.** `ScriptTest.scriptRemoves100ElementsBehind10000Others`, expected to fail.
+**Cost.** Up to 8 MiB for a request that searches beyond 128 elements. Shorter searches are unchanged.
+
+**Tests.** `ScriptTest.scriptRemoves100ElementsBehind100000Others` and `repeatedSearchesOfAListSeeEachChange`.

@@ -198,6 +198,26 @@ class CollectionsTest {
   }
 
   @Test
+  void insertionsRenumberOnlyAPartOfALargeList() {
+    for (int page = 0; page < 12; page++) {
+      replica.call("RPUSH " + KEY + (" " + "v".repeat(100_000)).repeat(20));
+    }
+    replica.call("LPUSH " + KEY + (" " + "w").repeat(5_000));
+    replica.call("LPUSH " + KEY + " last first");
+    List<String> expected = new ArrayList<>(List.of("first", "last"));
+    for (int number = 0; number < 3000; number++) {
+      int index = expected.size() / 2;
+      assertThat(
+              replica.call("LINSERT %s BEFORE %s m%d".formatted(KEY, expected.get(index), number)))
+          .isEqualTo(Integer.toString(5_243 + number));
+      expected.add(index, "m" + number);
+    }
+
+    assertThat(replica.call("LRANGE " + KEY + " 0 3002"))
+        .isEqualTo("[" + String.join(" ", expected) + " w]");
+  }
+
+  @Test
   void listIsRenumberedWhenInsertionsHaveExhaustedItsPositions() {
     List<String> expected = new ArrayList<>(List.of("first", "last"));
     replica.call("RPUSH " + KEY + " first last");

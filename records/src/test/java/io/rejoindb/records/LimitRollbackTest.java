@@ -35,7 +35,7 @@ class LimitRollbackTest {
     WRITTEN_BYTES("writes more than", "COPY {t}large {t}copy#", 4),
     COMPARED_STRINGS("product of the lengths", "LCS {t}large {t}large", 1),
     GROUP_NAME("consumer name", "XGROUP CREATE {t}stream " + "g".repeat(20_000) + " $ MKSTREAM", 1),
-    MESSAGE("the message has", "SPUBLISH {t}channel " + "m".repeat(1 << 20) + "m", 1),
+    MESSAGE("the message has", "SPUBLISH {t}channel " + "m".repeat(8 << 20) + "m", 1),
     SAMPLE_SIZE("out of range", "SRANDMEMBER {t}set -2000000", 1);
 
     private final String errorText;

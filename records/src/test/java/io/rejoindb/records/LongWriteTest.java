@@ -33,6 +33,9 @@ class LongWriteTest {
   /** Exceeds the work that needs no permit. */
   private static final String UNLIMITED_TXN = "RJ.TXN {t}" + (" DO 4 " + LONG_STEP).repeat(70);
 
+  private static final String WRITING_UNLIMITED_TXN =
+      "RJ.TXN {t} DO 2 INCR {t}a" + (" DO 4 " + LONG_STEP).repeat(70);
+
   private final SteppedReplica replica = new SteppedReplica();
 
   @BeforeEach
@@ -119,6 +122,39 @@ class LongWriteTest {
     replica.releaseAll();
     assertThat(connection.getReplies()).containsExactly("[1 [1000 2]]");
     assertThat(locked.getReplies()).containsExactly("3");
+  }
+
+  @Test
+  void firstAttemptWithEffectsAndUnlimitedWorkLocksItsSlot() {
+    SteppedConnection connection = replica.start(WRITING_UNLIMITED_TXN);
+    List<Runnable> results = replica.runWorkersAndWithholdResults();
+    SteppedConnection locked = replica.start("INCR {t}a");
+    assertThat(replica.call("INCR b")).isEqualTo("1");
+
+    replica.deliverResults(results);
+
+    assertThat(connection.getReplies()).singleElement().asString().startsWith("[1 [1 1000");
+    assertThat(locked.getReplies()).containsExactly("2");
+  }
+
+  @Test
+  void firstAttemptsThatLockOneSlotOrEndAtAConflictAllComplete() {
+    List<SteppedConnection> connections =
+        new ArrayList<>(
+            List.of(replica.start(WRITING_UNLIMITED_TXN), replica.start(WRITING_UNLIMITED_TXN)));
+    replica.deliverResults(replica.runWorkersAndWithholdResults());
+    replica.releaseAll();
+    replica.heldPools.add(Workers.Pool.LONG_WRITES);
+    connections.add(replica.start(WRITING_UNLIMITED_TXN));
+    assertThat(replica.call("INCR {t}a")).isEqualTo("3");
+
+    replica.releaseAll();
+
+    assertThat(connections)
+        .flatMap(SteppedConnection::getReplies)
+        .hasSize(3)
+        .allMatch(reply -> reply.startsWith("[1 ["));
+    assertThat(replica.call("GET {t}a")).isEqualTo("4");
   }
 
   @Test

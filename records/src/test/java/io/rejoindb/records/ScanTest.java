@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ScanTest extends ServingFixture {
   /** The pages are executed in parallel, in several turns, and one of them needs a log entry. */
@@ -90,6 +91,43 @@ class ScanTest extends ServingFixture {
 
     client.call("DEL {t}0017");
     assertThat(client.call("SCAN " + cursor)).contains("[{t}0000 ");
+  }
+
+  @Test
+  void concurrentScansOverKeysWithOneFingerprintReturnEveryKey() {
+    addKeysWithOneFingerprint("{s}");
+    String cursor = format(readPage("SCAN 0 COUNT 1").getFirst());
+
+    String otherCursor = format(readPage("SCAN 0 COUNT 3").getFirst());
+
+    assertThat(client.call("SCAN " + cursor)).contains("{s}apxsbsjkduly", "{s}middle");
+    assertThat(client.call("SCAN " + otherCursor)).isEqualTo("[0 [{s}z]]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A cursor has only 39 bits for its key, so a later key can take the role of a deleted one",
+      withExceptions = AssertionError.class)
+  void scanFromAForgottenDeletedKeyDoesNotContinueAtAnotherWithItsFingerprint() {
+    addKeysWithOneFingerprint("{u}");
+    String cursor = format(readPage("SCAN 0 COUNT 1").getFirst());
+    client.call("DEL {u}apxsbsjkduly");
+    callAll(1200, index -> "SET {u}z%04d v".formatted(index));
+    callAll(1100, index -> "SCAN 0 COUNT " + (index + 30));
+
+    assertThat(client.call("SCAN " + cursor + " COUNT 100")).contains("{u}middle");
+  }
+
+  /**
+   * The first page of {@code COUNT 1} ends before one of the two keys, and that of 3 before the
+   * other.
+   */
+  private void addKeysWithOneFingerprint(String tag) {
+    callAll(17, index -> "SET %s%04d v".formatted(tag, index));
+    for (String name : List.of("apxsbsjkduly", "middle", "qqavcwymnrol", "z")) {
+      client.call("SET " + tag + name + " v");
+    }
   }
 
   @Test

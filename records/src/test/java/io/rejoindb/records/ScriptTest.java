@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits and the atomicity of scripts. */
 class ScriptTest extends ServingFixture {
@@ -156,9 +155,6 @@ class ScriptTest extends ServingFixture {
 
   /** BullMQ's script that completes a job also deletes all jobs beyond the retained number. */
   @Test
-  @ExpectedToFail(
-      value = "The cleanup exceeds the fixed limits of a script, and is rolled back",
-      withExceptions = AssertionError.class)
   void scriptDeletesAHistoryOf150000Jobs() {
     callAll(
         150,
@@ -181,30 +177,63 @@ class ScriptTest extends ServingFixture {
 
   /** Redisson's delayed queue removes up to 100 due messages in one script. */
   @Test
-  @ExpectedToFail(
-      value = "LREM makes two lookups for each element, which exceed the limit on a script's work",
-      withExceptions = AssertionError.class)
-  void scriptRemoves100ElementsBehind10000Others() {
-    callAll(100, _ -> "RPUSH {t}a" + " waiting".repeat(100));
+  void scriptRemoves100ElementsBehind100000Others() {
+    callAll(100, _ -> "RPUSH {t}a" + " waiting".repeat(1000));
     client.call("RPUSH {t}a" + " due".repeat(100));
 
     assertThat(
             evaluate(
                 "for i = 1, 100 do redis.call('lrem', KEYS[1], 1, 'due') end"
                     + " return redis.call('llen', KEYS[1])"))
-        .isEqualTo("10000");
+        .isEqualTo("100000");
+  }
+
+  /** The model is a Lua table. "Aa" and "BB" have the same hash code. */
+  @Test
+  void repeatedSearchesOfAListSeeEachChange() {
+    assertThat(
+            evaluate(
+                """
+                local model, values = {}, {'Aa', 'BB', ''}
+                for i = 4, 300 do values[i] = 'v' .. i end
+                for i = 1, 900 do
+                  model[i] = values[math.random(300)]
+                  redis.call('rpush', KEYS[1], model[i])
+                end
+                for step = 1, 1500 do
+                  local value = values[math.random(step % 2 == 0 and 3 or 300)]
+                  local sign = math.random(10) == 1 and -1 or 1
+                  local found = {}
+                  for i = 1, #model do
+                    local index = sign > 0 and i or #model + 1 - i
+                    if model[index] == value then found[#found + 1] = index - 1 end
+                  end
+                  local indexes = redis.call('lpos', KEYS[1], value, 'rank', sign, 'count', 0)
+                  assert(table.concat(indexes, ',') == table.concat(found, ','), step)
+                  if step % 7 == 0 then
+                    local index = math.random(#model)
+                    model[index] = value
+                    redis.call('lset', KEYS[1], index - 1, value)
+                  elseif step % 3 == 0 then
+                    local count = math.min(2, #found)
+                    assert(redis.call('lrem', KEYS[1], 2 * sign, value) == count, step)
+                    for i = 1, count do
+                      table.remove(model, found[i] + 1 - (sign > 0 and i - 1 or 0))
+                    end
+                  end
+                end
+                return table.concat(model, ',') == table.concat(redis.call('lrange', KEYS[1], 0, -1), ',')
+                """))
+        .isEqualTo("1");
   }
 
   /** Celery stores and publishes a task's result in one transaction. */
   @Test
-  @ExpectedToFail(
-      value = "A message may have 1 MiB, and a string 8 MiB",
-      withExceptions = AssertionError.class)
   void valueThatCanBeStoredCanBePublished() {
     assertThat(
             evaluate(
                 """
-                local result = string.rep('r', 1100000)
+                local result = string.rep('r', 8 * 1024 * 1024)
                 redis.call('set', KEYS[1], result)
                 redis.call('publish', KEYS[1], result)
                 return 'published'

@@ -42,6 +42,27 @@ class SortedSetTrimTest {
     assertThat(addJobAndTrim(120)).isEqualTo("[1 120]");
   }
 
+  @Test
+  void trimBeyondTheWriteLimitKeepsTheNewJob() throws IOException {
+    addJobs(240, 200_000);
+
+    assertThat(addJobAndTrim(120)).matches("\\[1 ERR the request writes more than .*]");
+    assertThat(group.call("ZCARD dead")).isEqualTo("241");
+    commitAndReplay();
+    assertThat(replayed.equals(LogicalState.readFrom(group.openSnapshot()))).isTrue();
+  }
+
+  @Test
+  void trimBeyondTheWriteLimitRollsBackItsScriptAndTransaction() throws IOException {
+    addJobs(240, 200_000);
+
+    assertThat(
+            group.call(
+                "RJ.EXEC dead DO 4 ZADD dead inf new DO 4 EVAL redis.pcall('zremrangebyrank',KEYS[1],0,119) 1 dead"))
+        .startsWith("ERR the request writes more than");
+    assertThat(group.call("ZCARD dead")).isEqualTo("240");
+  }
+
   private void addJobs(int jobCount, int jobBytes) throws IOException {
     for (int score = 0; score < jobCount; score++) {
       group.call("ZADD dead " + score + " " + createJob(score, jobBytes));

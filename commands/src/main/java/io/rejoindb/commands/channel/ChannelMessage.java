@@ -4,7 +4,8 @@ import io.rejoindb.commands.reply.ReplySizes;
 
 /** A published message. Sharded channels are distinct from the others of the same name. */
 public record ChannelMessage(boolean isSharded, byte[] channel, byte[] payload) {
-  public static final int MAX_PAYLOAD_BYTES = 1 << 20;
+  /** Equals the limit on a string, since libraries publish the values that they store. */
+  public static final int MAX_PAYLOAD_BYTES = 8 << 20;
 
   /** Returns the message of {@code PUBLISH} or {@code SPUBLISH}. */
   public static ChannelMessage ofCommand(String commandName, byte[][] words) {

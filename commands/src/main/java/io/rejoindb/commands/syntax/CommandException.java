@@ -8,6 +8,7 @@ public final class CommandException extends RuntimeException {
   private static final String REFUSAL_PREFIX = "NOTAPPLIED ";
 
   private final Kind kind;
+  private final boolean isTrimLimit;
 
   /** What a failure means for the request that contains the command. */
   public enum Kind {
@@ -25,7 +26,12 @@ public final class CommandException extends RuntimeException {
   }
 
   private CommandException(Kind kind, String message) {
+    this(kind, message, false);
+  }
+
+  private CommandException(Kind kind, String message, boolean isTrimLimit) {
     super(message, null, false, false);
+    this.isTrimLimit = isTrimLimit;
     // Clients retry after this code, whichever factory has created the exception.
     this.kind = message.startsWith(REFUSAL_PREFIX) ? Kind.REFUSAL : kind;
   }
@@ -54,12 +60,27 @@ public final class CommandException extends RuntimeException {
     return kind == Kind.REFUSAL ? this : new CommandException(kind, prefix + getMessage());
   }
 
+  /** Returns this failure as that of a command that only removes elements, and returns none. */
+  public CommandException markAsTrimFailure() {
+    return kind == Kind.LIMIT
+        ? new CommandException(kind, String.valueOf(getMessage()), true)
+        : this;
+  }
+
   /** Returns the reply of a command within a transaction or script, or throws if that must end. */
   public Reply toNestedReply() {
     if (endsRequest()) {
-      throw this;
+      throw isTrimLimit ? new CommandException(kind, String.valueOf(getMessage())) : this;
     }
     return toReply();
+  }
+
+  /**
+   * Like {@link #toNestedReply}, for a command of {@code MULTI}. A trim that meets a limit fails
+   * alone: it keeps all data, whereas a rollback would discard each insertion that comes with it.
+   */
+  public Reply toExecElement() {
+    return isTrimLimit ? toReply() : toNestedReply();
   }
 
   public Reply toReply() {

@@ -37,6 +37,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MessageLog {
   private static final long MAX_BYTES = Math.max(4 << 20, Runtime.getRuntime().maxMemory() / 32);
+
+  /** What an entry has beyond this size counts towards {@link #MAX_EXCESS_BYTES} instead. */
+  private static final long MAX_ORDINARY_ENTRY_BYTES = 1 << 20;
+
+  /** Holds three of the largest messages, so that one does not evict its unread predecessors. */
+  private static final long MAX_EXCESS_BYTES =
+      Math.max(3L * ChannelMessage.MAX_PAYLOAD_BYTES, MAX_BYTES);
+
   private static final long MAX_BATCH_BYTES = 256 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -48,6 +56,7 @@ public final class MessageLog {
 
   private SlotOwnership appliedOwnership = SlotOwnership.createInitial(List.of());
   private long sizeBytes;
+  private long excessBytes;
   private long appliedIndex = -1;
 
   // The messages after this index, and those applied after this time, are all known.
@@ -77,6 +86,7 @@ public final class MessageLog {
     if (index != appliedIndex) {
       entriesByIndex.clear();
       sizeBytes = 0;
+      excessBytes = 0;
       appliedIndex = index;
       startIndex = index;
       startNanos = clock.getAsLong();
@@ -257,9 +267,12 @@ public final class MessageLog {
         ENTRY_OVERHEAD_BYTES * (1L + addedAssignments.size())
             + messages.stream().mapToLong(ChannelMessage::getSizeBytes).sum();
     sizeBytes += entryBytes;
-    while (sizeBytes > MAX_BYTES && !entriesByIndex.isEmpty()) {
+    excessBytes += computeExcessBytes(entryBytes);
+    while ((sizeBytes - excessBytes > MAX_BYTES || excessBytes > MAX_EXCESS_BYTES)
+        && !entriesByIndex.isEmpty()) {
       var evicted = requireNonNull(entriesByIndex.pollFirstEntry());
       sizeBytes -= evicted.getValue().sizeBytes;
+      excessBytes -= computeExcessBytes(evicted.getValue().sizeBytes);
       startIndex = evicted.getKey();
       startNanos = evicted.getValue().appliedNanos;
       for (SlotAssignment each : evicted.getValue().addedAssignments) {
@@ -271,5 +284,9 @@ public final class MessageLog {
     entriesByIndex.put(
         entry.index().value(),
         new Entry(messages, addedAssignments, clock.getAsLong(), entryBytes));
+  }
+
+  private static long computeExcessBytes(long entryBytes) {
+    return Math.max(0, entryBytes - MAX_ORDINARY_ENTRY_BYTES);
   }
 }

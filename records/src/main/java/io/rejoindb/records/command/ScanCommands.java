@@ -101,7 +101,10 @@ final class ScanCommands {
         if (visitedCount >= options.count() + (isFirstInSlot ? 0 : MAX_OVERSHOOT_COUNT)
             || expiredCount >= MAX_EXPIRED_COUNT
             || pageBytes >= ScanOptions.MAX_PAGE_BYTES) {
-          return Replies.ofScanPage(CURSORS.createCursor(record, isFirstInSlot), keys);
+          long cursor = CURSORS.createCursor(record, isFirstInSlot);
+          if (cursor != ScanCursors.AMBIGUOUS_CURSOR) {
+            return Replies.ofScanPage(cursor, keys);
+          }
         }
         previousSlot = record.getSlot();
         if (records.isExpired(record)) {

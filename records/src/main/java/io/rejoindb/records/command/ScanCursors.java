@@ -19,6 +19,8 @@ import java.util.LinkedHashMap;
  * which only repeats keys, as {@code SCAN} may.
  */
 final class ScanCursors {
+  static final long AMBIGUOUS_CURSOR = -1;
+
   /** With 14 bits for the slot, a cursor is below 2^53, so it survives JavaScript's numbers. */
   private static final int FINGERPRINT_BITS = 39;
 
@@ -28,14 +30,20 @@ final class ScanCursors {
   /** Only a cache: a cursor is a function of its key, so this is valid for any store. */
   private final LinkedHashMap<Long, RowKey> recentKeys = new LinkedHashMap<>();
 
-  /** Returns the cursor at which {@code record} comes next. It is never 0 after the first page. */
+  /**
+   * Returns the cursor at which {@code record} comes next, or {@link #AMBIGUOUS_CURSOR} if a recent
+   * one of another key is equal. It is never 0 after the first page.
+   */
   long createCursor(StoredRecord record, boolean isFirstInSlot) {
     if (isFirstInSlot) {
       return createCursor(record.getSlot());
     }
     long cursor = computeCursor(record);
     synchronized (recentKeys) {
-      recentKeys.put(cursor, record.rowKey());
+      RowKey earlierKey = recentKeys.putIfAbsent(cursor, record.rowKey());
+      if (earlierKey != null && !earlierKey.equals(record.rowKey())) {
+        return AMBIGUOUS_CURSOR;
+      }
       if (recentKeys.size() > MAX_RECENT_COUNT) {
         recentKeys.pollFirstEntry();
       }

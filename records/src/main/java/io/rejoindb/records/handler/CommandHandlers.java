@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.keyspace.KeyspaceReader;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import java.util.HashMap;
@@ -48,5 +49,18 @@ public final class CommandHandlers {
     Command previous = commands.put(spec, new Command(spec, handler));
     checkInvariant(previous == null, "a command has one handler", spec);
     return this;
+  }
+
+  /** Adds a write that only removes elements; see {@link CommandException#toExecElement}. */
+  public CommandHandlers addTrim(String name, Command.Handler<KeyspaceWriter> handler) {
+    return addWrite(
+        name,
+        (keyspace, arguments) -> {
+          try {
+            return handler.execute(keyspace, arguments);
+          } catch (CommandException failure) {
+            throw failure.markAsTrimFailure();
+          }
+        });
   }
 }

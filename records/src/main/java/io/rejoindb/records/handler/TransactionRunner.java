@@ -25,7 +25,7 @@ public final class TransactionRunner {
         try {
           replies.add(executor.apply(command));
         } catch (CommandException failure) {
-          replies.add(failure.toNestedReply());
+          replies.add(failure.toExecElement());
         }
       }
       return Reply.array(replies);

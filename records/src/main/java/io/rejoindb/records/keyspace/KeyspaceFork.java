@@ -24,8 +24,8 @@ public final class KeyspaceFork {
   /** Whether the fork depends on which keys exist, and on their types and expiry times. */
   boolean listsKeys;
 
-  /** Whether something on which the fork depends has changed. Only for the writer's thread. */
-  boolean hasConflict;
+  /** Whether something on which the fork depends has changed. Only the writer's thread sets it. */
+  private volatile boolean hasConflict;
 
   /** Whether a change of ownership is a conflict for any slot. */
   boolean requiresUnchangedOwnership;
@@ -82,6 +82,21 @@ public final class KeyspaceFork {
   public void limitConflicts(BitSet valueSlots, boolean listsKeys) {
     this.valueSlots = valueSlots;
     this.listsKeys = listsKeys;
+  }
+
+  void recordConflictIf(boolean isConflict) {
+    if (isConflict) {
+      hasConflict = true;
+    }
+  }
+
+  public boolean hasConflict() {
+    return hasConflict;
+  }
+
+  /** Returns whether the running fork has effects so far. Only for its worker. */
+  public boolean hasEffects() {
+    return writer != null && writer.overlay.getOpenBytes() > 0;
   }
 
   public void requireUnchangedOwnership() {

@@ -51,7 +51,7 @@ public final class KeyspaceForks {
       return false;
     }
     for (KeyspaceFork other : openForks) {
-      other.hasConflict |= !other.equals(fork) && other.slots.intersects(fork.slots);
+      other.recordConflictIf(!other.equals(fork) && other.slots.intersects(fork.slots));
     }
     return true;
   }
@@ -80,17 +80,17 @@ public final class KeyspaceForks {
     }
     for (int index = 0; index < openForks.size(); index++) {
       KeyspaceFork fork = openForks.get(index);
-      fork.hasConflict |= fork.valueSlots.get(RowKeys.getSlot(recordKey));
-      fork.hasConflict |= affectsListing && fork.listsKeys;
+      fork.recordConflictIf(fork.valueSlots.get(RowKeys.getSlot(recordKey)));
+      fork.recordConflictIf(affectsListing && fork.listsKeys);
     }
   }
 
   void recordChangeOfSlots(BitSet slots) {
     openForks.forEach(fork ->
-        fork.hasConflict |= fork.requiresUnchangedOwnership || fork.slots.intersects(slots));
+        fork.recordConflictIf(fork.requiresUnchangedOwnership || fork.slots.intersects(slots)));
   }
 
   void recordChangeOfAllSlots() {
-    openForks.forEach(fork -> fork.hasConflict = true);
+    openForks.forEach(fork -> fork.recordConflictIf(true));
   }
 }

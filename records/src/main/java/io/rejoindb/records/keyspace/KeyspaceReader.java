@@ -20,7 +20,9 @@ import io.rejoindb.store.RowRange;
 import io.rejoindb.store.RowReader;
 import io.rejoindb.store.ScanOrder;
 import io.rejoindb.store.SnapshotPin;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public class KeyspaceReader {
   private boolean isStreamingDisabled;
   private boolean isInNestedCommand;
   private @Nullable RowKey expectedRecordKey;
+  private final Map<Class<?>, Object> requestCaches = new HashMap<>();
 
   ReadTime time;
 
@@ -77,6 +80,12 @@ public class KeyspaceReader {
     streamedBytes = 0;
     pinnedBytes = 0;
     resources = replyResources;
+    requestCaches.clear();
+  }
+
+  /** Returns the instance of {@code type} that the commands of the current request share. */
+  public final <T> T getRequestCache(Class<T> type, Supplier<T> factory) {
+    return type.cast(requestCaches.computeIfAbsent(type, _ -> factory.get()));
   }
 
   /** Lets lookups of the key in {@code recordKey} reuse it, instead of computing the slot again. */

@@ -21,12 +21,14 @@ import java.util.Map;
 
 /** One execution of a script, and its limits. */
 final class ScriptRun implements Host {
+  /** The limit on the interpreter's own work, which takes one to three seconds. */
+  private static final long MAX_INTERPRETER_WORK_BYTES = 512 << 20;
+
   /**
-   * The limit on time, with that of the script's commands; see {@code MeteredRows}. It takes one to
-   * two seconds, so a script and its repetition after a conflict end before a router, after five,
-   * takes the connection for broken.
+   * The limit with the script's commands; see {@code MeteredRows}. BullMQ deletes a queue's whole
+   * history in one script, at about 8 KiB for each job.
    */
-  private static final long MAX_WORK_BYTES = 512 << 20;
+  private static final long MAX_TOTAL_WORK_BYTES = 2L << 30;
 
   private static final long MAX_MEMORY_BYTES = Math.min(64 << 20, RecordLimits.MAX_HELD_BYTES / 2);
   private static final Sandbox SANDBOX = createSandbox();
@@ -82,7 +84,8 @@ final class ScriptRun implements Host {
   public void countWork(long units) {
     keyspace.countWork(units);
     long meteredBytes = keyspace.getRows().getWorkBytes() - startWorkBytes;
-    if (Math.max(meteredBytes, interpreter.getTotalWork()) > MAX_WORK_BYTES) {
+    if (meteredBytes > MAX_TOTAL_WORK_BYTES
+        || interpreter.getTotalWork() > MAX_INTERPRETER_WORK_BYTES) {
       throw new LimitException("the script exceeds the limit on execution time");
     }
   }

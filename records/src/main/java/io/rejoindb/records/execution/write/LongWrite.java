@@ -57,6 +57,9 @@ final class LongWrite {
 
   private volatile boolean isCancelled;
 
+  /** Is set by a first attempt that has effects and needs a permit, and so is costly to repeat. */
+  private volatile boolean hasEarlyLock;
+
   /** Written by the worker before it hands the request back. */
   private boolean isAborted;
 
@@ -71,9 +74,19 @@ final class LongWrite {
     listsOtherKeys = request.getScope().otherSlots() == SlotScope.Access.LISTS_KEYS;
   }
 
-  /** After a conflict, an attempt keeps other writes off its slots. */
-  boolean holdsLock() {
+  /** Returns whether an attempt after a conflict is open. */
+  boolean isRepeating() {
     return conflictCount > 0 && fork != null;
+  }
+
+  /** Returns whether the open attempt keeps other writes off its slots. */
+  boolean holdsLock() {
+    return isRepeating() || (hasEarlyLock && fork != null);
+  }
+
+  /** Returns whether the last attempt was aborted because it could not have been merged. */
+  boolean hasEndedAtConflict() {
+    return isAborted && hasEarlyLock && conflictCount == 0 && requireNonNull(fork).hasConflict();
   }
 
   /** Exceeding the reserved versions counts as a conflict, so each conflict raises their number. */
@@ -114,7 +127,14 @@ final class LongWrite {
       return isCancelled;
     }
     hasPermit = hasPermit || unlimitedWorkPermits.tryAcquire();
-    return !hasPermit || request.isAbandoned();
+    if (!hasPermit || request.isAbandoned()) {
+      return true;
+    }
+    KeyspaceFork openFork = requireNonNull(fork);
+    if (!hasEarlyLock && openFork.hasEffects()) {
+      hasEarlyLock = true;
+    }
+    return hasEarlyLock && conflictCount == 0 && openFork.hasConflict();
   }
 
   /** Executes the request in {@link #fork}. Runs on a worker. */

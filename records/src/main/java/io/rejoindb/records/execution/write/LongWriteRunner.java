@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * on a worker, while other writes go on.
  *
  * <p>The first attempt is optimistic. If it changes something and its slots have changed meanwhile,
- * it is repeated while other writes to those slots wait. Safety rests on the check at the merge
- * alone; the lock only lets the attempt succeed. No lock keeps keys from expiring, so if one
- * expires during a repeat, the next runs at a time in the future, and is merged by an entry of
- * exactly that time.
+ * it is repeated while other writes to those slots wait. A very long one takes that lock early, or
+ * ends at its conflict. Safety rests on the check at the merge alone; the lock only lets the
+ * attempt succeed. No lock keeps keys from expiring, so if one expires during a repeat, the next
+ * runs at a time in the future, and is merged by an entry of exactly that time.
  */
 final class LongWriteRunner {
   /**
@@ -85,7 +85,7 @@ final class LongWriteRunner {
     }
     LongWrite own = admittedWrites.get(queue);
     // The sweeper may have started an attempt despite a lock, so two holders can share a slot.
-    if (own != null && own.holdsLock()) {
+    if (own != null && own.isRepeating()) {
       return false;
     }
     int slot = queue.getFirstRequest().getSlot();
@@ -94,7 +94,9 @@ final class LongWriteRunner {
           own != null
               ? own.slots.intersects(other.slots)
               : slot == Request.NO_SLOT || other.valueSlots.get(slot);
-      if (sharesSlot && other.holdsLock()) {
+      // Two first attempts must not wait for each other's locks.
+      if (sharesSlot
+          && ((own != null && own.holdsLock()) ? other.isRepeating() : other.holdsLock())) {
         return queuesAwaitingLock.add(queue);
       }
     }
@@ -105,7 +107,7 @@ final class LongWriteRunner {
   boolean isKeySetLocked() {
     return !admittedWrites.isEmpty()
         && admittedWrites.values().stream()
-            .anyMatch(write -> write.listsOtherKeys && write.holdsLock());
+            .anyMatch(write -> write.listsOtherKeys && write.isRepeating());
   }
 
   void waitForLock(WriteQueue queue) {
@@ -183,12 +185,13 @@ final class LongWriteRunner {
           write.leadMillis =
               Math.clamp(forks.computeLeadMillis(fork), write.leadMillis, MAX_LEAD_MILLIS);
         }
-        endAttempt(write);
-        write.conflictCount++;
-        write.usedVersionCount = fork.getUsedVersionCount();
-        scheduler.resumeQueue(queue);
+        repeatAttempt(write);
         return false;
       }
+    }
+    if (refusal == null && write.hasEndedAtConflict() && !queue.getFirstRequest().isAbandoned()) {
+      repeatAttempt(write);
+      return false;
     }
     if (refusal == null && write.isAborted() && tryWaitForPermit(queue)) {
       return false;
@@ -312,6 +315,13 @@ final class LongWriteRunner {
           write.isOnWorker = false;
           scheduler.resumeQueue(write.queue);
         });
+  }
+
+  private void repeatAttempt(LongWrite write) {
+    write.usedVersionCount = requireNonNull(write.fork).getUsedVersionCount();
+    endAttempt(write);
+    write.conflictCount++;
+    scheduler.resumeQueue(write.queue);
   }
 
   private void endAttempt(LongWrite write) {

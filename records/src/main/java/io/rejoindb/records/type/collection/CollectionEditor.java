@@ -13,6 +13,7 @@ import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.feed.HashField;
 import io.rejoindb.store.RowKey;
 import io.rejoindb.store.entry.EntryAnnotation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -124,7 +125,15 @@ public final class CollectionEditor extends CollectionReader {
 
   /** Like {@link #removeRanks}, but only the remaining elements count as read and written. */
   public void rewriteWithoutRanks(long startRank, long count) {
-    List<HashField> keptElements = readRanks(startRank + count, getElementCount() - count);
+    List<HashField> keptElements = new ArrayList<>();
+    long keptBytes = 0;
+    for (long rank = startRank + count; rank < startRank + getElementCount(); rank++) {
+      HashField element = readRank(rank % getElementCount());
+      keptElements.add(element);
+      keptBytes += element.name().length + element.value().length;
+      // Reading what cannot be written would use up the request's limit on read bytes.
+      writer.checkRoomFor(keptBytes);
+    }
     clear();
     keptElements.forEach(element -> putElement(element.name(), element.value()));
   }

@@ -82,6 +82,11 @@ public class CollectionReader {
     return keyspace;
   }
 
+  /** Returns the record as it was when the collection was opened, or null if there was none. */
+  public final @Nullable StoredRecord getRecord() {
+    return record;
+  }
+
   public final long getElementCount() {
     return keys == null ? packedElements.size() : elementRowCount;
   }
@@ -203,11 +208,15 @@ public class CollectionReader {
   public final List<HashField> readRanks(long startRank, long count) {
     List<HashField> elements = new ArrayList<>();
     for (long rank = startRank; rank < startRank + count; rank++) {
-      byte[] name = getNameAt(rank % getElementCount());
-      keyspace.countReadBytes(name.length);
-      elements.add(new HashField(name, requireNonNull(getValue(name))));
+      elements.add(readRank(rank % getElementCount()));
     }
     return elements;
+  }
+
+  final HashField readRank(long rank) {
+    byte[] name = getNameAt(rank);
+    keyspace.countReadBytes(name.length);
+    return new HashField(name, requireNonNull(getValue(name)));
   }
 
   public final List<HashField> readAllElements() {

@@ -16,7 +16,6 @@ import io.rejoindb.records.type.collection.CollectionReplies;
 import io.rejoindb.records.type.collection.PopCommands;
 import io.rejoindb.records.type.collection.RankRange;
 import io.rejoindb.resp.Reply;
-import io.rejoindb.resp.feed.HashField;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ final class ListCommands {
         .addWrite("blmove", ListCommands::executeLmove)
         .addWrite("brpoplpush", PopCommands.addTimeoutCheck(ListCommands::executeRpoplpush))
         .addWrite("lset", ListCommands::executeLset)
-        .addWrite("ltrim", ListCommands::executeLtrim);
+        .addTrim("ltrim", ListCommands::executeLtrim);
   }
 
   static Reply readRange(CollectionReader list, RankRange range) {
@@ -62,9 +61,7 @@ final class ListCommands {
   static void insertValue(CollectionEditor list, long index, byte[] value) {
     byte[] position = findPosition(list, index);
     if (position == null) {
-      List<HashField> elements = list.readRanks(0, list.getElementCount());
-      list.clear();
-      elements.forEach(element -> insertValue(list, list.getElementCount(), element.value()));
+      ListRenumbering.makeRoomAt(list, index);
       position = requireNonNull(findPosition(list, index));
     }
     list.putElement(position, value);

@@ -77,15 +77,19 @@ final class ListSearchCommands {
   private static Reply executeLrem(KeyspaceWriter keyspace, Arguments arguments) {
     long count = parseSignedCount(arguments, 2);
     CollectionEditor list = TYPE.openEditor(keyspace, arguments.getKey());
+    RankRange range = new RankRange(0, list.getElementCount(), count < 0);
     List<byte[]> positions = new ArrayList<>();
-    findIndexes(list, new RankRange(0, list.getElementCount(), count < 0), arguments.getBytes(3))
+    LongStream.Builder offsets = LongStream.builder();
+    findOffsets(list, range, arguments.getBytes(3))
         .limit(replaceZeroLimit(Math.abs(count)))
-        .forEach(index -> {
-          positions.add(list.getNameAt(index));
+        .forEach(offset -> {
+          offsets.add(offset);
+          positions.add(list.getNameAt(range.getRank(offset)));
           keyspace.countReadBytes(positions.getLast().length);
         });
     positions.forEach(list::removeElement);
     list.save();
+    ValueHashCache.recordRemovals(list, range, offsets.build().toArray());
     return Reply.integer(positions.size());
   }
 
@@ -93,9 +97,18 @@ final class ListSearchCommands {
    * Returns the indexes in {@code range} at which the list has {@code value}, as they are needed.
    */
   private static LongStream findIndexes(CollectionReader list, RankRange range, byte[] value) {
-    return LongStream.range(0, range.count())
-        .map(range::getRank)
-        .filter(index -> list.hasValue(list.getNameAt(index), value));
+    return findOffsets(list, range, value).map(range::getRank);
+  }
+
+  /**
+   * Like {@link #findIndexes}, as distances from the end of the list at which {@code range} starts.
+   */
+  private static LongStream findOffsets(CollectionReader list, RankRange range, byte[] value) {
+    return LongStream.iterate(
+            -1,
+            offset -> offset < range.count(),
+            offset -> ValueHashCache.findNextOffset(list, range, value, offset + 1))
+        .filter(offset -> offset >= 0);
   }
 
   private static long parseMatchRank(Arguments arguments, int index) {

@@ -29,9 +29,9 @@ final class RangeCommands {
         .addRead("zrevrangebylex", createListHandler(RangeKind.LEX, true))
         .addRead("zcount", createCountHandler(RangeKind.SCORE))
         .addRead("zlexcount", createCountHandler(RangeKind.LEX))
-        .addWrite("zremrangebyrank", createRemovalHandler(RangeKind.RANK))
-        .addWrite("zremrangebyscore", createRemovalHandler(RangeKind.SCORE))
-        .addWrite("zremrangebylex", createRemovalHandler(RangeKind.LEX))
+        .addTrim("zremrangebyrank", createRemovalHandler(RangeKind.RANK))
+        .addTrim("zremrangebyscore", createRemovalHandler(RangeKind.SCORE))
+        .addTrim("zremrangebylex", createRemovalHandler(RangeKind.LEX))
         .addWrite("zrangestore", RangeCommands::executeZrangestore);
   }
 

@@ -17,7 +17,7 @@ final class EntryCommands {
   static void addHandlers(CommandHandlers handlers) {
     handlers
         .addWrite("xadd", EntryCommands::executeXadd)
-        .addWrite("xtrim", EntryCommands::executeXtrim)
+        .addTrim("xtrim", EntryCommands::executeXtrim)
         .addWrite("xdel", EntryCommands::executeXdel)
         .addWrite("xsetid", EntryCommands::executeXsetid);
   }
