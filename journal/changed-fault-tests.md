@@ -740,3 +740,7 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 - Two cases of `RecoverySourceTest.restoresTheStoreAndTheEntriesBeforeTheDamageInTheNewestSegment`, and one further test, required that nothing is restored before a gap. They now require exactly the prefix, and that the volume still reports the log's later end, on which `force-recover`'s refusal depends.
 - `ProcessClocks` allows the checkers an error of 10 ms for a jump of the monotonic clock, instead of the election timeout.
 - `ClusterRestoreTest` and `MovedSlotsRestoreTest` expect a restored epoch that is higher by two.
+## Workers in an outage
+
+`GatewayProcessTest.blockedWorkerGetsNoFatalErrorInAnOutage`, an expected failure, used an unnamed client without a namespace. The [fix](bugs/queue-workers-exit-after-outage.md) keeps the documented `NOTAPPLIED` for such a client.
+`redisPyGetsATransientErrorOnlyForACallWithoutAnEffect` replaces it. It connects as the workers do, and also requires the plain error behind an applied write.

@@ -14,4 +14,4 @@ An eviction first drops the transaction's memory, and makes its `EXEC` fail.
 **Test.** `StopLoad`, and the mutant "a stop cuts a transaction"; `ClientPortTest.idleTransactionThatHoldsScarceMemoryIsRefusedInsteadOfClosed`.
 
 **A regression of this fix,** found by an independent test: the check after every pass also closed at any read that ended with a request. A stop thus cut a redis-py pipeline that was still arriving, and 200,000 increments summed to over 320,000.
-A pass now only completes a close that a periodic check has deferred (`ConnectionDrainerTest`). A [forgotten `WATCH`](forgotten-watch-prolongs-refusal.md) remains open.
+A pass now only completes a close that a periodic check has deferred (`ConnectionDrainerTest`). That [did not suffice](gateway-stop-cuts-pipeline.md). A [forgotten `WATCH`](forgotten-watch-prolongs-refusal.md) was a second regression.

@@ -21,6 +21,6 @@ These are three alternating runs of `redis-benchmark` after a warm-up, through a
 | The gateway's CPU time for a `GET` without pipelines, µs | 52, 21, 18 | 45, 22, 21 |
 | The same in pipelines of 500 | 4, 2, 2 | 3, 3, 2 |
 
-Sending consecutive messages to one slot while their channels are in one group would win much of that back in a small cluster. It is not built.
+Consecutive messages of one group [now share a batch](publish-pipeline-outlasts-stop.md).
 
 **Test.** `SequencerTest.keylessWriteRunsAloneAndIsRefusedBehindAFailedWrite` and `messagesOfOneChannelShareABatchWhoseFailureStopsAllLaterWrites`.

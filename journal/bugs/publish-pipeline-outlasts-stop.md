@@ -6,6 +6,10 @@
 
 **Cause.** Since [messages are ordered with all commands](publish-overtakes-pipelined-write.md), each change of channel waits for a commit. The stop's deadline discards the unread rest of the pipeline, and redis-py then repeats all of it.
 
-**Open.** No fix has been tried yet. Consecutive messages whose channels are in one group could share a batch.
+**Fix.** A stop [answers a redis-py pipeline to its end](gateway-stop-cuts-pipeline.md), so nothing is repeated.
+`RequestPlanner` sends a `PUBLISH` to the slot of the previous one if the slot map has both in one group. That slot's queue batches them in order, and each channel's messages still commit in its group.
 
-**Test.** `SequencerTest.messagesOfManyChannelsNeedFewCommits`, an expected failure.
+**What remains.** Each change of group waits for a commit, and for `SPUBLISH`, whose channel is a key, each change of slot. Random channels in `n` groups give batches of `n / (n - 1)` messages, so only a cluster of one group regains the speed.
+Two groups cannot commit concurrently without letting a later message pass a failed one. One group for a whole pipeline would let a channel's messages from successive pipelines commit in different groups, and arrive in either order.
+
+**Tests.** `SequencerTest.consecutiveMessagesOfOneGroupShareABatch`. Its `messagesOfManyChannelsNeedFewCommits`, with two groups, is expected to fail.

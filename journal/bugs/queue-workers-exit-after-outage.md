@@ -6,6 +6,13 @@
 
 **Cause.** redis-py raises `ResponseError` for that code, and the workers retry only connection errors.
 
-**Open.** No fix has been tried yet. Closing a blocked connection would not suffice, since the workers' other commands get the same error. A timeout without an effect could have a code that libraries take as transient, such as `LOADING`.
+**Fix.** Closing a blocked connection would not suffice, since the workers' other commands get the same error. `TransientErrors` puts `LOADING` before the `NOTAPPLIED`, which redis-py raises as a connection error.
+The library may then repeat the whole call, so that happens only to the last reply of a call in which no write had an effect, and the connection closes, which discards any rest.
+It is limited to redis-py at a gateway with a namespace, which these workers need.
 
-**Test.** `GatewayProcessTest.blockedWorkerGetsNoFatalErrorInAnOutage`, expected to fail.
+**What remains.** A write that was in flight when the group failed gets `UNKNOWNOUTCOME` after the timeout, and the worker exits. A connection error would make the library apply it twice.
+
+**Cost.** With retries on, which is the default of `redis.Redis`, such a call fails only after four timeouts. A program that looks for `NOTAPPLIED` gets another exception type.
+A call's start is inferred as [for a blocked command](gateway-stop-repeats-blocked-pipeline.md): a pipeline whose first request or KiB is answered before the rest arrives counts as two calls.
+
+**Tests.** `GatewayProcessTest.redisPyGetsATransientErrorOnlyForACallWithoutAnEffect`. Its `workerGetsNoFatalErrorForAWriteInFlight` is expected to fail.

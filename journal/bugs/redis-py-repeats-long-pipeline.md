@@ -7,7 +7,7 @@ The close after 500 ms without a pause behind a refusal was the same mistake.
 
 **Fix.** The drain goes on answering a connection of redis-py that has written, until its call ends or it stalls. Behind a refusal, the server waits for that library's pause, which ends each of its calls.
 
-**What remains.** A pipeline that takes over 60 s more to send, or stalls for 500 ms between two requests, is still cut off.
+**What remains.** A pipeline that stalls for 2 s between two requests, or for 500 ms within its first KiB, is still cut off. One that takes over 60 s more to send [now fails](gateway-stop-cuts-pipeline.md) instead.
 
 **Cost.** A stop takes as long as such a pipeline, up to 60 s.
 

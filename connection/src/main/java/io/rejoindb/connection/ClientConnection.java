@@ -28,6 +28,7 @@ import io.rejoindb.connection.io.PushQueue;
 import io.rejoindb.connection.io.ReplyWriter;
 import io.rejoindb.connection.io.RequestReader;
 import io.rejoindb.connection.io.StallMonitor;
+import io.rejoindb.connection.library.MalformedReply;
 import io.rejoindb.connection.loop.BulkDetector;
 import io.rejoindb.connection.loop.ConnectionLoop;
 import io.rejoindb.connection.loop.ConnectionLoops;
@@ -119,7 +120,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     writer =
         new ReplyWriter(
             channel, backend, blocker, pushes, output, this::startFutureReply, this::advance);
-    stallMonitor = new StallMonitor(context, session, reader, writer, output, burst);
+    stallMonitor = new StallMonitor(context, session, reader, writer, output);
     flowControl = new FlowControl(channel, session, context.requestCountLimit(), reader, writer);
     gracefulClose = new GracefulClose(channel, context.options().getCloseTimeout());
     bulkDetector =
@@ -277,7 +278,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
-      if (!reader.tryRefuseTransaction()) {
+      if (!reader.tryRefuseTransaction() && !(reader.hasInput() && tryAbortPipeline())) {
         evict();
       }
     } else if (session.isPasswordRevoked()) {
@@ -308,7 +309,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     boolean isIdle =
         writer.isIdle()
             && loop.getNanos() - lastProgressNanos >= idleNanos
-            && !isReceivingPipeline(idleNanos)
+            && !isReceivingPipeline()
             && !gracefulClose.hasReceivedWithin(idleNanos);
     if (blocker.isBlocking()) {
       if (isIdle || context.blockingAttempts().isSuspended()) {
@@ -322,14 +323,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public void closeAfterPipeline(long idleNanos) {
-    if (!isReceivingPipeline(idleNanos)) {
+  public void closeAfterPipeline() {
+    if (isReceivingPipeline()) {
+      // The rest of the pipeline gets errors, so it ends soon.
+      var _ = backend.finishSentWrites();
+    } else {
       closeAfterSentWrites();
     }
   }
 
   @Override
   public void closeAfterSentWrites() {
+    if (isReceivingPipeline()) {
+      var _ = tryAbortPipeline();
+    }
     if (!backend.finishSentWrites()
         || gracefulClose.isStalled(loop.getNanos() - lastProgressNanos)) {
       closeWithErrors();
@@ -360,11 +367,32 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     advance();
   }
 
-  /** Between two requests, a silence of {@code idleNanos} ends the pipeline. */
-  private boolean isReceivingPipeline(long idleNanos) {
+  /**
+   * Discards the rest of a pipeline with writes, so that the client can finish sending it. A
+   * malformed reply follows those of the executed commands. Returns false for other input.
+   */
+  private boolean tryAbortPipeline() {
+    if (!burst.hasPipelineWrite() || session.isQuitting() || blocker.isBlocking()) {
+      return false;
+    }
+    loop.getMetrics().addCount(ConnectionCounter.CONNECTIONS_ABORTED, 1);
+    Exchange exchange = Exchange.ofReply(MalformedReply.INSTANCE);
+    exchange.admit(session, loop.getNanos(), session.getMemory().requests().createReservation());
+    writer.addExchange(exchange);
+    session.quit();
+    lastProgressNanos = loop.getNanos();
+    stallMonitor.recordGrant();
+    advance();
+    return true;
+  }
+
+  /** Between two requests, a silence ends the pipeline. */
+  private boolean isReceivingPipeline() {
     boolean isAtBoundary = reader.isBetweenRequests();
     long timeoutNanos =
-        isAtBoundary && writer.isIdle() ? idleNanos : context.options().stallTimeout().toNanos();
+        isAtBoundary && writer.isIdle()
+            ? ClientPort.PIPELINE_IDLE_NANOS
+            : context.options().stallTimeout().toNanos();
     return hasWritten
         && !session.isQuitting()
         && backend.mayBeReceivingCall()

@@ -30,6 +30,9 @@ public final class ClientPort {
   /** While draining, a connection stays open until it has been silent for this long. */
   public static final long DRAIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The same within a long pipeline, which the client's library would repeat after a close. */
+  public static final long PIPELINE_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long DRAIN_POLL_MILLIS = 5;
 
   /** Paces the closes, after each of which a client connects to another process. */
@@ -201,7 +204,7 @@ public final class ClientPort {
       drainSweep.startSweep(connection -> {
         drainCheckCount.incrementAndGet();
         if (awaitsPipelines) {
-          connection.closeAfterPipeline(DRAIN_IDLE_NANOS);
+          connection.closeAfterPipeline();
         } else {
           connection.closeAfterSentWrites();
         }

@@ -25,6 +25,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -299,6 +300,23 @@ class ResourceLimitsTest extends FrontendTestBase {
     await().until(() -> getReservedBytes(client) == 0);
     assertThat(client.call(LARGE_SET)).isEqualTo("OK");
     assertThat(server.getCount(ConnectionCounter.CONNECTIONS_EVICTED)).isOne();
+  }
+
+  /** The client reads nothing until it has sent all, and would repeat the write after a close. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void pipelineBeyondBothLimitsEndsInAMalformedReply() throws IOException {
+    startServer(
+        new FrontendOptions(
+            MINUTE, new ConnectionOptions(MINUTE, Duration.ofMillis(500), 10, 4 << 20), 1),
+        false);
+    server.replica.startServing();
+    String key = "{b}" + "k".repeat(4_000);
+    client.call("SET " + key + " " + "v".repeat(4_000));
+
+    client.sendRaw("INCR b\r\n" + ("GET " + key + "\r\n").repeat(15_000));
+
+    assertThat(client.receiveRemainingText()).startsWith(":1\r\n").endsWith("*0\r\nNOTAPPLIED\r\n");
   }
 
   @Test

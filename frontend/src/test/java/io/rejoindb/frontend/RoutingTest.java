@@ -236,6 +236,19 @@ class RoutingTest extends FrontendTestBase {
   }
 
   @Test
+  void pipelineOfRedisPyThatOutlastsADrainEndsInAMalformedReply() throws IOException {
+    startLeader();
+    client.call("CLIENT SETINFO LIB-NAME redis-py");
+    client.sendRaw("INCR b\r\nINCR");
+    assertThat(client.receive()).isEqualTo("1");
+
+    // The close timeout of this drain has already ended.
+    var _ = server.frontend.drain(Duration.ofHours(-1));
+
+    assertThat(client.receiveRemainingText()).endsWith("*0\r\nNOTAPPLIED\r\n");
+  }
+
+  @Test
   void drainEndsIfAClientDoesNotReadTheReplyOfItsWrite() throws IOException {
     sendWriteBehindALargeReply();
 

@@ -427,19 +427,40 @@ class GatewayProcessTest {
 
   /** Workers of Celery and RQ retry after a connection error or LOADING, and exit after others. */
   @Test
-  @ExpectedToFail(
-      value = "A blocked command gets the timeout of its attempt as an error reply",
-      withExceptions = AssertionError.class)
-  void blockedWorkerGetsNoFatalErrorInAnOutage() throws Exception {
+  void redisPyGetsATransientErrorOnlyForACallWithoutAnEffect() throws Exception {
     LocalCluster cluster = startCluster(1, Cli.getLauncher());
-    TextConnection worker = connect(cluster.startGateway("--timeout=1s"));
+    ServerProcess gateway = cluster.startGateway("--timeout=5s", "--namespace=jobs");
+    TextConnection worker = connectAsRedisPy(gateway);
+    TextConnection producer = connectAsRedisPy(gateway);
+    TextConnection pipeline = connectAsRedisPy(gateway);
+    assertThat(producer.call("INCR c")).isEqualTo("1");
+    pipeline.connection().sendRaw("INCR c\r\nBRPOP b 0\r\n");
+    assertThat(pipeline.readReply()).isEqualTo("2");
     cluster.killAll();
 
-    try {
-      assertThat(worker.call("BRPOP b 0")).startsWith("LOADING");
-    } catch (EOFException _) {
-      // The libraries reconnect.
+    worker.send("BRPOP b 0");
+    producer.connection().sendRaw("MULTI\r\nINCR c\r\nEXEC\r\n");
+
+    assertThat(worker.readReply()).startsWith("LOADING NOTAPPLIED");
+    assertThat(List.of(producer.readReply(), producer.readReply())).containsExactly("OK", "QUEUED");
+    assertThat(producer.readReply()).startsWith("LOADING NOTAPPLIED");
+    assertThat(pipeline.readReply()).matches("(NOTAPPLIED|UNKNOWNOUTCOME) .*");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After a connection error, redis-py would repeat a write that may have been applied",
+      withExceptions = AssertionError.class)
+  void workerGetsNoFatalErrorForAWriteInFlight() throws Exception {
+    LocalCluster cluster = startCluster(1, Cli.getLauncher());
+    TextConnection worker =
+        connectAsRedisPy(cluster.startGateway("--timeout=3s", "--namespace=jobs"));
+    worker.call("INCR c");
+    for (MemberName name : cluster.getLayout().getMembers(GROUP_OF_B)) {
+      cluster.getProcess(name).pause();
     }
+
+    assertThat(worker.call("INCR c")).startsWith("LOADING");
   }
 
   @Test
@@ -501,6 +522,12 @@ class GatewayProcessTest {
   private LocalCluster startCluster(int groupCount, Launcher launcher) throws Exception {
     return clusters.start(
         clusters.create(createLayout(groupCount), 0, Clusters.STABLE_LEADER, launcher));
+  }
+
+  private TextConnection connectAsRedisPy(ServerProcess gateway) throws IOException {
+    TextConnection client = connect(gateway);
+    client.call("CLIENT SETINFO LIB-NAME redis-py");
+    return client;
   }
 
   private TextConnection connect(ServerProcess gateway) throws IOException {

@@ -61,6 +61,11 @@ public interface Connection {
    */
   boolean isInputBurstSmall();
 
+  /** Returns whether the input ends within a request, or with a piece of a long pipeline. */
+  default boolean mayBeWithinPipeline() {
+    return !getInput().isBetweenRequests() || !isInputBurstSmall();
+  }
+
   /**
    * Returns whether a close after the started commands would cut no request, blocked command or
    * transaction. A library that reconnects sends only the rest of a transaction.

@@ -16,7 +16,6 @@ public final class StallMonitor {
   private final RequestReader reader;
   private final ReplyWriter writer;
   private final OutputQueue output;
-  private final InputBurst burst;
   private int blockingCheckCount;
 
   public StallMonitor(
@@ -24,14 +23,12 @@ public final class StallMonitor {
       ClientSession session,
       RequestReader reader,
       ReplyWriter writer,
-      OutputQueue output,
-      InputBurst burst) {
+      OutputQueue output) {
     this.context = context;
     this.session = session;
     this.reader = reader;
     this.writer = writer;
     this.output = output;
-    this.burst = burst;
   }
 
   /** Restarts the time for which the connection may keep others waiting for its overcommit. */
@@ -70,11 +67,11 @@ public final class StallMonitor {
         || (holdsMemory && timeoutCount > 0 && context.memoryBudget().isScarce())
         || (timeoutCount >= TIMEOUTS_PER_SNAPSHOT
             && isWaitingForClient
-            && (writer.hasStreamedReply() || isReadPipelineStalled()));
+            && (writer.hasStreamedReply() || isPipelineStalled()));
   }
 
-  /** The client may be blocked in its send. With writes, it could repeat them after a close. */
-  private boolean isReadPipelineStalled() {
-    return output.isExhausted() && reader.isInputFull() && !burst.hasPipelineWrite();
+  /** The client may be blocked in its send. */
+  private boolean isPipelineStalled() {
+    return output.isExhausted() && reader.isInputFull();
   }
 }

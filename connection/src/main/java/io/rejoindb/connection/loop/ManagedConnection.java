@@ -26,7 +26,7 @@ public interface ManagedConnection {
   void closeAfterSentWrites();
 
   /** Like {@link #closeAfterSentWrites}, once no pipeline is arriving that a close would repeat. */
-  void closeAfterPipeline(long idleNanos);
+  void closeAfterPipeline();
 
   /**
    * Answers the unfinished requests with errors, and closes the connection. One that has written

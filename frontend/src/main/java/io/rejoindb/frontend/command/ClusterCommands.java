@@ -4,9 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.frontend.cluster.TopologyReplies;
-import io.rejoindb.frontend.library.ClientProfile;
 import io.rejoindb.frontend.state.ClientState;
 import io.rejoindb.frontend.state.FrontendContext;
 import io.rejoindb.resp.HashSlots;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.connection.command.LocalArguments;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.topology.Topology;

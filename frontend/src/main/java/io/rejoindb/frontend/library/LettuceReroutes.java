@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;

@@ -1,6 +1,7 @@
 package io.rejoindb.frontend.library;
 
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.frontend.cluster.Redirections;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.Reply;

@@ -3,10 +3,10 @@ package io.rejoindb.frontend.pipeline;
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
 
 import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.library.ClientProfile;
+import io.rejoindb.connection.library.RefusalEnd;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.frontend.cluster.Redirections;
-import io.rejoindb.frontend.library.ClientProfile;
-import io.rejoindb.frontend.library.RefusalEnd;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.resp.Reply;
@@ -130,8 +130,7 @@ public final class PipelineOrder {
 
   /** Returns whether the client may be sending a call that it would repeat after a close. */
   public boolean mayBeReceivingCall() {
-    return getRefusalEnd() == RefusalEnd.NEXT_CALL
-        && (!connection.getInput().isBetweenRequests() || !connection.isInputBurstSmall());
+    return client.getProfile().repeatsCalls() && connection.mayBeWithinPipeline();
   }
 
   /**

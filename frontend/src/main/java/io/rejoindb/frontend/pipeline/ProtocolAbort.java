@@ -1,8 +1,7 @@
 package io.rejoindb.frontend.pipeline;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.library.MalformedReply;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
 import io.rejoindb.resp.Reply;
@@ -19,13 +18,6 @@ final class ProtocolAbort {
   /** The result of each write from the start of the abort on. */
   static final Reply ERROR =
       Reply.error("NOTAPPLIED an earlier write of this connection was not confirmed");
-
-  /**
-   * A map with an array as its key, and an invalid value. After an invalid reply alone, a blocking
-   * redis-py pipeline with hiredis would be resent, with its executed writes.
-   */
-  private static final Reply.PreEncoded MALFORMED_REPLY =
-      wrapBytes("%1\r\n*0\r\nNOTAPPLIED\r\n".getBytes(US_ASCII));
 
   private static final Reply NO_REPLY = wrapBytes(new byte[0]);
 
@@ -72,7 +64,7 @@ final class ProtocolAbort {
         && (firstFailedExchange == null || head.equals(firstFailedExchange))) {
       state = State.SENT;
       firstFailedExchange = null;
-      return MALFORMED_REPLY;
+      return MalformedReply.INSTANCE;
     }
     return state == State.SENT ? NO_REPLY : null;
   }

@@ -18,11 +18,13 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.SlotCommand;
+import io.rejoindb.gateway.ordering.Upstream;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.RespVersion;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,10 @@ public final class RequestPlanner {
   private final MessageHub messageHub;
   private @Nullable Namespace namespace;
   private @Nullable WatchedKeys watchedKeys;
+  private IntUnaryOperator groupHints = _ -> -1;
+
+  /** The slot to which the latest {@code PUBLISH} was sent. */
+  private int messageSlot = CommandSpec.NO_SLOT;
 
   /** {@code namespace} is null for the keys of the whole cluster. */
   public RequestPlanner(
@@ -51,6 +57,11 @@ public final class RequestPlanner {
     this.messageHub = messageHub;
     this.namespace = namespace;
     this.random = random;
+  }
+
+  /** Lets the messages of one group share batches. See {@link Upstream#findGroupHint}. */
+  public void setGroupHints(IntUnaryOperator hints) {
+    groupHints = hints;
   }
 
   /** Plans a command outside a transaction. {@code spec} must have validated {@code words}. */
@@ -166,14 +177,25 @@ public final class RequestPlanner {
     return slot == CommandSpec.NO_SLOT || command.spec().hasFlag(CommandFlag.PUBLISHES);
   }
 
-  /** Any group can run a script without keys. A message stays in order in its channel's slot. */
+  /** Any group can run a script without keys. A message stays in order in its channel's group. */
   private int selectSlot(int keySlot, @Nullable KeyedCommand firstCommand) {
     if (keySlot != CommandSpec.NO_SLOT) {
       return keySlot;
     }
     return firstCommand != null && firstCommand.spec().hasFlag(CommandFlag.PUBLISHES)
-        ? HashSlots.computeSlot(firstCommand.words()[1])
+        ? selectMessageSlot(HashSlots.computeSlot(firstCommand.words()[1]))
         : random.nextInt(HashSlots.SLOT_COUNT);
+  }
+
+  /** Consecutive messages of one group take one slot, whose queue batches them in their order. */
+  private int selectMessageSlot(int channelSlot) {
+    int group = groupHints.applyAsInt(channelSlot);
+    if (messageSlot == CommandSpec.NO_SLOT
+        || group < 0
+        || group != groupHints.applyAsInt(messageSlot)) {
+      messageSlot = channelSlot;
+    }
+    return messageSlot;
   }
 
   public void unwatchKeys() {

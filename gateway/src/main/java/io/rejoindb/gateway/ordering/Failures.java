@@ -22,6 +22,10 @@ public final class Failures {
         && (message.startsWith(NOT_APPLIED) || message.startsWith(UNKNOWN_OUTCOME));
   }
 
+  public static boolean isNotApplied(Reply reply) {
+    return reply instanceof Reply.SimpleError(String message) && message.startsWith(NOT_APPLIED);
+  }
+
   public static boolean isUnknownOutcome(Reply reply) {
     return reply instanceof Reply.SimpleError(String message)
         && message.startsWith(UNKNOWN_OUTCOME);

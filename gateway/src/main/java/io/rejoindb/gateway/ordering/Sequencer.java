@@ -187,6 +187,12 @@ public final class Sequencer {
     firstStoppedNumber = Math.min(firstStoppedNumber, nextSequenceNumber);
   }
 
+  /** Ends the refusal of writes, as a new connection would. It must be {@link #isIdle}. */
+  public void resumeWrites() {
+    stoppedSlots.clear();
+    firstStoppedNumber = Long.MAX_VALUE;
+  }
+
   /** Lets writes follow a failed one, for a client whose writes do not depend on each other. */
   public void setIndependentWrites(boolean areIndependent) {
     hasIndependentWrites = areIndependent;

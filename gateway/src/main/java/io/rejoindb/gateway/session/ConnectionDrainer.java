@@ -1,6 +1,8 @@
 package io.rejoindb.gateway.session;
 
+import io.rejoindb.connection.ClientPort;
 import io.rejoindb.connection.backend.Connection;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.platform.concurrent.TaskLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -9,8 +11,9 @@ import java.util.concurrent.TimeUnit;
  * the connection refuses writes after a failed one. RESP cannot tell when the client has read that
  * error, so only a new connection ends the refusal.
  *
- * <p>The close avoids the middle of a pipeline, because some libraries would repeat all of it. It
- * waits for the end of a transaction or a blocked command.
+ * <p>The close waits for the end of a transaction or a blocked command. A library that would repeat
+ * a whole pipeline is closed only in a pause. Its last reply is withheld meanwhile, so that no
+ * further call can fill that pause.
  */
 final class ConnectionDrainer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -18,18 +21,37 @@ final class ConnectionDrainer {
   /** After this many checks, a connection that is never idle closes between two requests. */
   private static final int MAX_IDLE_CHECK_COUNT = 10;
 
+  /** The state of the connection's back end. */
+  interface Client {
+    ClientProfile getProfile();
+
+    /**
+     * Ends the refusal of writes if only watched keys keep the connection open, and the gateway is
+     * not stopping. Returns whether it did.
+     */
+    boolean tryResumeWrites();
+  }
+
   private final Connection connection;
   private final TaskLoop loop;
+  private final Client client;
+  private final long watchTimeoutNanos;
   private boolean isStarted;
+
+  // Checks are counted instead of time, so that a pause of this process is none of the client.
+  private long checkCount;
+  private long silentCheckCount;
   private boolean hasRecentInput;
-  private int checkCount;
 
   /** Whether only a transaction or a blocked command has kept a check from closing. */
   private boolean isCloseDeferred;
 
-  ConnectionDrainer(Connection connection, TaskLoop loop) {
+  /** Watched keys prolong a refusal by {@code watchTimeoutNanos}, if it can end without a close. */
+  ConnectionDrainer(Connection connection, TaskLoop loop, Client client, long watchTimeoutNanos) {
     this.connection = connection;
     this.loop = loop;
+    this.client = client;
+    this.watchTimeoutNanos = watchTimeoutNanos;
   }
 
   void recordInput() {
@@ -40,10 +62,21 @@ final class ConnectionDrainer {
   void closeWhenDrained() {
     if (!isStarted) {
       isStarted = true;
+      checkCount = 0;
+      isCloseDeferred = false;
       scheduleCheck();
     } else if (isCloseDeferred && connection.isAtCloseBoundary()) {
       connection.getSession().quit();
     }
+  }
+
+  /** Returns whether the oldest reply must wait, because it may be the last of a call. */
+  boolean withholdsReply() {
+    return isStarted
+        && client.getProfile().repeatsCalls()
+        && !connection.getSession().isQuitting()
+        && connection.getReplies().getQueuedCount() == 1
+        && connection.isAtCloseBoundary();
   }
 
   private void scheduleCheck() {
@@ -55,16 +88,36 @@ final class ConnectionDrainer {
     if (connection.getSession().isQuitting()) {
       return;
     }
-    boolean isIdle = !hasRecentInput && connection.getReplies().isIdle();
-    checkCount = Math.min(checkCount + 1, MAX_IDLE_CHECK_COUNT);
-    if (connection.isAtCloseBoundary() && (isIdle || checkCount == MAX_IDLE_CHECK_COUNT)) {
+    checkCount++;
+    boolean isBetweenRequests = connection.getInput().isBetweenRequests();
+    silentCheckCount = isBetweenRequests && !hasRecentInput ? silentCheckCount + 1 : 0;
+    boolean isOverdue = checkCount >= MAX_IDLE_CHECK_COUNT && !client.getProfile().repeatsCalls();
+    if (connection.isAtCloseBoundary() && (isOverdue || hasPaused())) {
       connection.getSession().quit();
       connection.advance();
+    } else if (isWatchOverdue() && client.tryResumeWrites()) {
+      isStarted = false;
     } else {
-      // Without this condition, any read that ends with a request would cut a long pipeline.
-      isCloseDeferred =
-          checkCount == MAX_IDLE_CHECK_COUNT && connection.getInput().isBetweenRequests();
+      // Without the second condition, any read that ends with a request would cut a long pipeline.
+      isCloseDeferred = isOverdue && isBetweenRequests;
       scheduleCheck();
     }
+  }
+
+  private boolean hasPaused() {
+    if (!client.getProfile().repeatsCalls()) {
+      return silentCheckCount > 0 && connection.getReplies().isIdle();
+    }
+    long pauseNanos =
+        connection.isInputBurstSmall() ? CHECK_INTERVAL_NANOS : ClientPort.PIPELINE_IDLE_NANOS;
+    return silentCheckCount * CHECK_INTERVAL_NANOS >= pauseNanos;
+  }
+
+  /** A close would let the same later writes pass, and lose the {@code WATCH} too. */
+  private boolean isWatchOverdue() {
+    return client.getProfile().continuesAfterClose()
+        && checkCount * CHECK_INTERVAL_NANOS >= watchTimeoutNanos
+        && connection.getInput().isBetweenRequests()
+        && connection.getReplies().isIdle();
   }
 }

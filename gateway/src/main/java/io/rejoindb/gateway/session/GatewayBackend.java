@@ -14,6 +14,7 @@ import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.backend.Waiter;
 import io.rejoindb.connection.command.CommandContext;
 import io.rejoindb.connection.command.LocalInterpreter;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.connection.metrics.CommandId;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.connection.session.ConnectionContext;
@@ -54,6 +55,8 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   private final BooleanSupplier isStopping;
   private final MessageHub messageHub;
   private final Subscriber subscriber;
+  private final TransientErrors transientErrors;
+  private ClientProfile profile = ClientProfile.GENERIC;
   private RequestPlanner planner;
 
   private @Nullable Upstream upstream;
@@ -74,14 +77,24 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
     this.messageHub = messageHub;
     subscriber = new Subscriber(connection, messageHub);
     session = connection.getSession();
-    planner = new RequestPlanner(settings.namespace(), engines.getRandom(), messageHub);
+    planner = createPlanner();
     localInterpreter = new LocalInterpreter<>(GatewayCommands.TABLE, this);
     transaction = new Transaction<>(session.getMemory().requests(), new TransactionExecutor());
     TaskLoop loop = new NettyTaskLoop(connection.getLoop().getEventLoop());
     sequencer =
         new Sequencer(
             loop, new SequencerClient(), session.getMemory().replies(), settings.sequencing());
-    drainer = new ConnectionDrainer(connection, loop);
+    drainer =
+        new ConnectionDrainer(
+            connection, loop, new DrainerClient(), settings.sequencing().timeoutNanos());
+    transientErrors = new TransientErrors(connection);
+  }
+
+  private RequestPlanner createPlanner() {
+    RequestPlanner created =
+        new RequestPlanner(settings.namespace(), engines.getRandom(), messageHub);
+    created.setGroupHints(slot -> selectUpstream().findGroupHint(slot));
+    return created;
   }
 
   @Override
@@ -124,8 +137,9 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
                 ? planner.planIndexCommand(
                     spec, words, session.getVersion(), engines.getCatalogCache())
                 : planner.planCommand(spec, words);
-        Exchange exchange = new PlannedExchange(request, selectUpstream(), null);
-        return spec.hasFlag(CommandFlag.BLOCKING)
+        PlannedExchange exchange = new PlannedExchange(request, selectUpstream(), null);
+        exchange.isAttempt = spec.hasFlag(CommandFlag.BLOCKING);
+        return exchange.isAttempt
             ? connection.startBlocking(spec, words, exchange, this::createWaiter)
             : exchange;
       }
@@ -185,6 +199,40 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   @Override
   public void recordInput(int byteCount) {
     drainer.recordInput();
+    if (hasTransientErrors()) {
+      transientErrors.recordInput();
+    }
+  }
+
+  @Override
+  public @Nullable Reply finishReply(Exchange head, Reply reply) {
+    if (drainer.withholdsReply()) {
+      return null;
+    }
+    if (!hasTransientErrors()) {
+      return reply;
+    }
+    return head instanceof PlannedExchange planned
+        ? transientErrors.finishReply(
+            reply,
+            planned.isWrite() && !(planned.isAttempt && reply instanceof Reply.Null),
+            planned.isExec)
+        : transientErrors.finishReply(reply, /* isWrite= */ false, /* isExec= */ false);
+  }
+
+  /** Job queues need a namespace. Other programs keep the documented {@code NOTAPPLIED}. */
+  private boolean hasTransientErrors() {
+    return profile.repeatsCalls() && settings.namespace() != null;
+  }
+
+  @Override
+  public boolean mayBeReceivingCall() {
+    return profile.repeatsCalls() && connection.mayBeWithinPipeline();
+  }
+
+  @Override
+  public void onLibraryChanged() {
+    profile = ClientProfile.of(session.getLibraryName(), session.getLibraryVersion());
   }
 
   @Override
@@ -234,7 +282,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
 
   @Override
   public void resetBackend() {
-    planner = new RequestPlanner(settings.namespace(), engines.getRandom(), messageHub);
+    planner = createPlanner();
     sequencer.setIndependentWrites(false);
     subscriber.reset();
   }
@@ -280,11 +328,16 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   private static final class PlannedExchange extends RequestExchange {
     final ClientRequest request;
     final Upstream upstream;
+    final boolean isExec;
+
+    /** Whether it executes a blocking command, which has no effect if it replies nil. */
+    boolean isAttempt;
 
     PlannedExchange(ClientRequest request, Upstream upstream, @Nullable ReplyMapper replyMapper) {
       super(replyMapper);
       this.request = request;
       this.upstream = upstream;
+      isExec = replyMapper != null;
     }
 
     @Override
@@ -313,6 +366,26 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
     @Override
     public long getWatchedBytes() {
       return planner.getWatchedBytes();
+    }
+  }
+
+  private final class DrainerClient implements ConnectionDrainer.Client {
+    @Override
+    public ClientProfile getProfile() {
+      return profile;
+    }
+
+    @Override
+    public boolean tryResumeWrites() {
+      boolean canResume =
+          transaction.isActive()
+              && !transaction.isOpen()
+              && sequencer.isIdle()
+              && !isStopping.getAsBoolean();
+      if (canResume) {
+        sequencer.resumeWrites();
+      }
+      return canResume;
     }
   }
 

@@ -110,11 +110,27 @@ class SequencerTest {
     assertThat(replies.getLast().toString()).contains("NOTAPPLIED an earlier write");
   }
 
+  /**
+   * The channels {@code b} and {@code c} are in one group, and {@code a} and {@code d} in another.
+   */
+  @Test
+  void consecutiveMessagesOfOneGroupShareABatch() {
+    planner.setGroupHints(environment::findGroupHint);
+    sendPipeline("PUBLISH b 1", "PUBLISH c 2", "PUBLISH a 3", "PUBLISH d 4", "PUBLISH c 5");
+
+    assertThat(listCalls()).hasSize(1);
+    answerCall("RJ.BATCH DO 3 PUBLISH b 1 DO 3 PUBLISH c 2", Reply.array(ONE, ONE));
+    assertThat(listCalls()).hasSize(1);
+    answerCall("RJ.BATCH DO 3 PUBLISH a 3 DO 3 PUBLISH d 4", Reply.array(ONE, ONE));
+    assertThat(listCalls()).containsExactly("PUBLISH c 5");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Each change of channel waits for the commit of the earlier message",
+      value = "Each change of group waits for the commit of the earlier message",
       withExceptions = AssertionError.class)
   void messagesOfManyChannelsNeedFewCommits() {
+    planner.setGroupHints(environment::findGroupHint);
     for (int index = 0; index < 100; index++) {
       sendPipeline("PUBLISH {c" + index + "} m");
     }
@@ -605,7 +621,7 @@ class SequencerTest {
               .map(word -> new String(word, UTF_8))
               .collect(Collectors.joining(" "))
               .replaceFirst("^(RJ.BATCH\\w*) \\d+", "$1");
-      if (!call.matches("(EVAL|XREAD).*|.* 1 1 1 1 1 1")) {
+      if (!call.matches("(EVAL|XREAD|PUBLISH).*|.* 1 1 1 1 1 1")) {
         assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
       }
       return startCall(call, kind.isWrite(), callback);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.backend.PendingInput;
 import io.rejoindb.connection.backend.PendingReplies;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.connection.session.Authenticator;
 import io.rejoindb.connection.session.ClientSession;
 import io.rejoindb.platform.concurrent.TaskLoop;
@@ -12,7 +13,10 @@ import io.rejoindb.platform.memory.MemoryBudget;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a connection closes that is never idle. */
 class ConnectionDrainerTest {
@@ -20,7 +24,14 @@ class ConnectionDrainerTest {
       new ClientSession(0, "client", Authenticator.NONE, new MemoryBudget(0), 0);
   private final Queue<Runnable> checks = new ArrayDeque<>();
   private final ConnectionDrainer drainer =
-      new ConnectionDrainer(createStub(Connection.class), createStub(TaskLoop.class));
+      new ConnectionDrainer(
+          createStub(Connection.class),
+          createStub(TaskLoop.class),
+          createStub(ConnectionDrainer.Client.class),
+          TimeUnit.SECONDS.toNanos(3));
+  private ClientProfile profile = ClientProfile.GENERIC;
+  private boolean isIdle;
+  private boolean hasResumed;
   private boolean isBetweenRequests;
   private boolean isInTransaction;
 
@@ -48,6 +59,40 @@ class ConnectionDrainerTest {
     assertThat(session.isQuitting()).isTrue();
   }
 
+  @Test
+  void pipelineOfRedisPyEndsOnlyInAPauseBehindAWithheldReply() {
+    profile = ClientProfile.REDIS_PY;
+    isBetweenRequests = true;
+    runUntilOverdue();
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(drainer.withholdsReply()).isTrue();
+      checks.remove().run();
+    }
+
+    assertThat(session.isQuitting()).isTrue();
+    assertThat(drainer.withholdsReply()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IOREDIS, true", "LETTUCE, true", "NODE_REDIS, true", "GENERIC, false"})
+  void watchedKeysProlongARefusalOnlyIfACloseWouldStopLaterWrites(
+      ClientProfile clientProfile, boolean resumesWrites) {
+    profile = clientProfile;
+    isBetweenRequests = true;
+    isInTransaction = true;
+    isIdle = true;
+    runUntilOverdue();
+    assertThat(hasResumed).isFalse();
+
+    for (int count = 0; count < 10; count++) {
+      checks.remove().run();
+    }
+
+    assertThat(hasResumed).isEqualTo(resumesWrites);
+    assertThat(session.isQuitting()).isFalse();
+  }
+
   private void runUntilOverdue() {
     for (int count = 0; count < 20; count++) {
       drainer.recordInput();
@@ -69,7 +114,14 @@ class ConnectionDrainerTest {
                   case "getReplies" -> createStub(PendingReplies.class);
                   case "isBetweenRequests" -> isBetweenRequests;
                   case "isAtCloseBoundary" -> isBetweenRequests && !isInTransaction;
-                  case "isIdle" -> false;
+                  case "isIdle" -> isIdle;
+                  case "getProfile" -> profile;
+                  case "getQueuedCount" -> 1;
+                  case "isInputBurstSmall" -> false;
+                  case "tryResumeWrites" -> {
+                    hasResumed = true;
+                    yield true;
+                  }
                   case "scheduleTask" -> {
                     checks.add((Runnable) arguments[1]);
                     yield createStub(TaskLoop.ScheduledTask.class);

@@ -1,4 +1,4 @@
-package io.rejoindb.frontend.library;
+package io.rejoindb.connection.library;
 
 /** What lets a client write again after a refused or redirected write. */
 public enum RefusalEnd {

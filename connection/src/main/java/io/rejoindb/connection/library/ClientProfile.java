@@ -1,4 +1,4 @@
-package io.rejoindb.frontend.library;
+package io.rejoindb.connection.library;
 
 import java.util.regex.Pattern;
 
@@ -10,11 +10,11 @@ public enum ClientProfile {
   GENERIC,
   /** Version 6.2 or later. Earlier ones resend a pipeline only as a whole. */
   IOREDIS,
-  /** See {@link JedisScans}. */
+  /** See {@code JedisScans}. */
   JEDIS,
-  /** See {@link LettuceReroutes}. */
+  /** See {@code LettuceReroutes}. */
   LETTUCE,
-  /** See {@link NodeRedisRedirects}. */
+  /** See {@code NodeRedisRedirects}. */
   NODE_REDIS,
   REDIS_PY,
   /** The first version that sends its name. It ignores repeated ranges in {@code CLUSTER SLOTS}. */
@@ -43,6 +43,19 @@ public enum ClientProfile {
       return LETTUCE;
     }
     return libraryName.startsWith("jedis") ? JEDIS : GENERIC;
+  }
+
+  /**
+   * Returns whether the library gives a connection to one call at a time, and repeats that whole
+   * call after a connection error, also its answered writes.
+   */
+  public boolean repeatsCalls() {
+    return getRefusalEnd() == RefusalEnd.NEXT_CALL;
+  }
+
+  /** Returns whether a shared connection goes on with its later commands after a close. */
+  public boolean continuesAfterClose() {
+    return this == IOREDIS || this == LETTUCE || this == NODE_REDIS;
   }
 
   public RefusalEnd getRefusalEnd() {
