@@ -31,6 +31,7 @@ class UncertainTimeTest {
   UncertainTimeTest(long maxLoopWorkBytes, double missRate) {
     replica = new SteppedReplica(1, maxLoopWorkBytes);
     replica.start("SET {t}lease 1 EX 60", "SET {t}later 2 EX 7200", "SET {t}plain 3");
+    replica.start("XGROUP CREATE {t}jobs g 0 MKSTREAM", "XADD {t}jobs 1-1 f v");
     replica.uncertaintyMillis = Duration.ofHours(1).toMillis();
     replica.missRate = missRate;
   }
@@ -43,6 +44,9 @@ class UncertainTimeTest {
         "TTL {t}later",
         "GET {t}lease",
         "SET {t}lease 2 NX",
+        "XADD {t}jobs * f v",
+        "XREADGROUP GROUP g c STREAMS {t}jobs >",
+        "XAUTOCLAIM {t}jobs g c 1000 0",
         "RJ.RANGE {t}",
         "KEYS *"
       })
@@ -97,7 +101,7 @@ class UncertainTimeTest {
   @Test
   void sweeperDeletesAKeyOnceEveryBoundHasPassedIt() {
     replica.advanceTime(Duration.ofSeconds(61));
-    assertThat(replica.call("DBSIZE")).isEqualTo("2");
+    assertThat(replica.call("DBSIZE")).isEqualTo("3");
     assertThat(replica.call("GET {t}lease")).isEqualTo("nil");
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.consensus.clock;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static io.rejoindb.consensus.model.ClockReadings.isDiscontinuity;
 import static io.rejoindb.consensus.model.ClockReadings.toMicros;
 
@@ -26,8 +27,9 @@ public final class LocalClock {
   private long uptimeNanos;
   private long continuousSinceMicros;
   private long skewMicros;
+  private long suspendedMicros;
 
-  /** Like {@code uptimeNanos}, but with the whole of each gap. */
+  /** Like {@code uptimeNanos}, but with the whole of each gap and suspension. */
   private long runNanos;
 
   private boolean hasRun;
@@ -39,6 +41,7 @@ public final class LocalClock {
       ReplicaState state, Timers timers, ReplicaListener listener, WallClock wallClock) {
     this.listener = listener;
     this.wallClock = wallClock;
+    this.suspendedMicros = wallClock.readSuspendedMicros();
     this.timing = timers.getTiming();
     state.addRoleListener(_ -> latestProbe = null);
   }
@@ -46,13 +49,17 @@ public final class LocalClock {
   public void advanceTo(long nowNanos) {
     long nowWallMicros = wallClock.getMicros();
     long elapsedNanos = nowNanos - monotonicNanos;
+    long suspendedNanos = 0;
     if (isDiscontinuity(elapsedNanos, nowWallMicros - wallMicros, getMaxGapNanos())) {
+      long previousMicros = suspendedMicros;
+      suspendedMicros = wallClock.readSuspendedMicros();
+      suspendedNanos = MICROSECONDS.toNanos(suspendedMicros - previousMicros);
       uptimeNanos += getMaxGapNanos();
       continuousSinceMicros = getUptimeMicros();
     } else {
       uptimeNanos += elapsedNanos;
     }
-    runNanos = hasRun ? runNanos + elapsedNanos : 0;
+    runNanos = hasRun ? runNanos + elapsedNanos + suspendedNanos : 0;
     hasRun = true;
     monotonicNanos = nowNanos;
     wallMicros = nowWallMicros;

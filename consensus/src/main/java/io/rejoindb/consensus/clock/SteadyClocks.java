@@ -10,16 +10,20 @@ import org.jspecify.annotations.Nullable;
  * machine's steady clock falls behind, so only a time that all of them contradict is a step.
  */
 public final class SteadyClocks {
-  static final long TOLERANCE_MICROS = AgreedTime.TOLERANCE_MILLIS * 1000;
+  public static final long TOLERANCE_MICROS = AgreedTime.TOLERANCE_MILLIS * 1000;
 
   /**
    * A step of the agreed time.
    *
    * @param possibleOffsets covers the time with and without the step
    * @param steadyOffsetMicros the time without it
-   * @param sizeMicros positive in both directions
+   * @param shiftMicros negative for a step back
    */
-  public record Step(OffsetRange possibleOffsets, long steadyOffsetMicros, long sizeMicros) {}
+  public record Step(OffsetRange possibleOffsets, long steadyOffsetMicros, long shiftMicros) {
+    public long sizeMicros() {
+      return Math.abs(shiftMicros);
+    }
+  }
 
   private final List<OffsetRange> ranges = new ArrayList<>();
 
@@ -49,6 +53,6 @@ public final class SteadyClocks {
     }
     return latest == null
         ? null
-        : new Step(possible, latest.minMicros(), latest.getGapTo(wallOffsets));
+        : new Step(possible, latest.minMicros(), Long.signum(wallOffsets.minMicros() - latest.minMicros()) * latest.getGapTo(wallOffsets));
   }
 }

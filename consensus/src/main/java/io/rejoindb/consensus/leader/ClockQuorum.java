@@ -33,6 +33,7 @@ public final class ClockQuorum {
   private long continuousSinceMicros;
   private long nextUpdateMicros;
   private @Nullable Long stepStartMicros;
+  private long heldShiftMicros;
 
   /** Kept while too few voters answer: a leader without a quorum soon stops serving. */
   private @Nullable OffsetRange agreedOffsets;
@@ -89,7 +90,7 @@ public final class ClockQuorum {
     boolean awaitsSteadyClock = steadyClocks.isEmpty() && voters.isAnswerPending();
     if (offsets != null && !awaitsSteadyClock) {
       SteadyClocks.Step step = steadyClocks.findStep(offsets);
-      if (step == null || (offsets.isExact() && hasLasted(step))) {
+      if (step == null || (offsets.isExact() && isHeld(step) && hasLasted(step))) {
         followWallClocks(offsets, voters.getMedianOffset());
       } else if (voters.isAnswerPending()) {
         agreedOffsets = null;
@@ -99,6 +100,12 @@ public final class ClockQuorum {
     }
     listener.onClockAgreementChanged(
         agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
+  }
+
+  /** A step to another time starts a new hold. */
+  private boolean isHeld(SteadyClocks.Step step) {
+    return stepStartMicros != null
+        && Math.abs(step.shiftMicros() - heldShiftMicros) <= SteadyClocks.TOLERANCE_MICROS;
   }
 
   private boolean hasLasted(SteadyClocks.Step step) {
@@ -124,8 +131,9 @@ public final class ClockQuorum {
    * early.
    */
   private void holdStep(SteadyClocks.Step step) {
-    if (stepStartMicros == null) {
+    if (!isHeld(step)) {
       stepStartMicros = clock.getUptimeMicros();
+      heldShiftMicros = step.shiftMicros();
       events.emitEvent(
           ReplicaEvent.Kind.CLOCK_STEP_HELD,
           "a majority of the wall clocks has stepped by %d ms against the monotonic clocks; requests that depend on the time are refused until the step is undone or has lasted %d times its size"

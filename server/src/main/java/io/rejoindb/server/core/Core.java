@@ -1,5 +1,6 @@
 package io.rejoindb.server.core;
 
+import io.rejoindb.server.node.SystemWallClock;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.ClockAgreement;
@@ -83,7 +84,7 @@ public final class Core implements CoreExecutor {
               leaderCounter,
               new Listener(),
               host.getRandom(),
-              GroupClock::readWallMicros);
+              new SystemWallClock());
       driver.start(new Replica(identity, state, log, host.getTiming(), ports, System.nanoTime()));
       host.registerCore(this);
       host.getNetwork().attachCore(created);

@@ -96,7 +96,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
             cluster::countLeadersAt,
             this,
             random.fork(),
-            process.getClocks()::readWallMicros);
+            process.getClocks());
     replica =
         new Replica(
             identity, state, log, cluster.getSettings().timing(), ports, process.readClock());

@@ -1,5 +1,6 @@
 package io.rejoindb.simulation.host;
 
+import io.rejoindb.consensus.port.WallClock;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
@@ -7,7 +8,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import io.rejoindb.simulation.kernel.EventLoop;
 
 /** The monotonic clock and the wall clock of one process. Durations are in nanoseconds. */
-public final class ProcessClocks {
+public final class ProcessClocks implements WallClock {
   private static final long START_UNIX_TIME = 1_800_000_000 * SECOND;
 
   /** The documented bound, which a mutant of the product's constant must not change. */
@@ -16,6 +17,7 @@ public final class ProcessClocks {
   private final EventLoop loop;
   private long monotonicOffset;
   private long wallSkew;
+  private long suspendedTime;
   private long groupLag;
   private long undetectableError;
 
@@ -59,6 +61,21 @@ public final class ProcessClocks {
 
   public long readWallMicros() {
     return (getCorrectUnixTime() + wallSkew) / MICROSECOND;
+  }
+
+  @Override
+  public long getMicros() {
+    return readWallMicros();
+  }
+
+  @Override
+  public long readSuspendedMicros() {
+    return suspendedTime / MICROSECOND;
+  }
+
+  /** Makes a hidden pause known, as the kernel does with its own suspensions. */
+  public void recordSuspension(long duration) {
+    suspendedTime += duration;
   }
 
   /** Steps the monotonic clock; a negative {@code duration} hides a pause. */

@@ -63,7 +63,8 @@ final class ClockScenarios {
   }
 
   /**
-   * A suspension of every machine looks like a step, which the group follows once it has lasted.
+   * A pause of every machine that its kernel does not know of looks like a step, which the group
+   * follows once it has lasted.
    */
   static void suspendAllMembers(Script script) {
     Runnable resume = script.suspend(script.listProcesses("ABCDEW"));
@@ -72,6 +73,29 @@ final class ClockScenarios {
     script.getGroup().environment().loop().runFor(15 * SECOND);
     script.check("the step is held", !hasExactTime(script));
     script.require("the step is accepted", () -> hasExactTime(script));
+  }
+
+  /** The only steady clock is that of a suspended machine, whose kernel knows for how long. */
+  static void suspendOneMemberDuringRestart(Script script) {
+    Runnable resume = script.suspend(script.listProcesses("E"));
+    script.cutPower("ABCD");
+    script.getGroup().environment().loop().runFor(5 * SECOND);
+    script.listProcesses("E").getFirst().getClocks().recordSuspension(5 * SECOND);
+    resume.run();
+    script.restart("ABCD");
+    script.requireConvergence();
+    script.settle();
+    script.check("the time is exact", hasExactTime(script));
+  }
+
+  /** The correction of a long step overshoots, by less than a tenth of that step's duration. */
+  static void overshootCorrection(Script script) {
+    setSkew(script, "ABCDEW", -HOUR);
+    script.getGroup().environment().loop().runFor(40 * SECOND);
+    setSkew(script, "ABCDEW", 3 * SECOND);
+    script.check("the second step is held", !hasExactTime(script));
+    setSkew(script, "ABCDEW", 0);
+    script.check("the time is exact again", hasExactTime(script));
   }
 
   private static boolean hasExactTime(Script script) {

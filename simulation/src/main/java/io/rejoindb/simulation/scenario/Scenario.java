@@ -120,6 +120,8 @@ public enum Scenario {
   CUT_OFF_STANDBY(5, 1, SlowLeaderScenarios::cutOffStandby),
   LEAD_WITH_WRONG_CLOCKS(5, 1, ClockScenarios::leadWithWrongClocks),
   STEP_ALL_CLOCKS(5, 1, ClockScenarios::stepAllClocks),
+  OVERSHOOT_CLOCK_CORRECTION(5, 1, ClockScenarios::overshootCorrection),
+  SUSPEND_ONE_MEMBER_DURING_RESTART(5, 1, ClockScenarios::suspendOneMemberDuringRestart),
   SUSPEND_ALL_MEMBERS(5, 1, ClockScenarios::suspendAllMembers),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
   RESTART_TWO_BESIDE_HUNG_VOTER(5, 1, HungDiskScenarios::restartTwoBesideHungVoter),

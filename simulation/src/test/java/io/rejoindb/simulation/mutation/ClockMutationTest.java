@@ -82,6 +82,21 @@ class ClockMutationTest {
         .isTrue();
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a step inherits the previous one's hold, ClockQuorum, && isHeld(step), OVERSHOOT_CLOCK_CORRECTION, KeysNeverExpireEarly",
+    "a steady clock omits a suspension, LocalClock, + suspendedNanos, SUSPEND_ONE_MEMBER_DURING_RESTART, Script",
+  })
+  void scenarioFailsWithoutItsRule(
+      String description, String className, String rule, String scenario, String invariant)
+      throws Exception {
+    var runner = MutantLoader.loadRunner(List.of(new Patch(className, rule, "")), classDirectory);
+
+    assertThat(SeedSearch.hasMatch(100, seed -> runner.apply(scenario, seed).equals(invariant)))
+        .as(description)
+        .isTrue();
+  }
+
   private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
     // The steady clocks hide some mutants, but not after a cold restart or beside an earlier
     // release.

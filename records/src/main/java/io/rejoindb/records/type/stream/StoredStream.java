@@ -34,9 +34,9 @@ final class StoredStream {
     return new StoredStream(StreamType.INSTANCE.openEditor(keyspace, key));
   }
 
-  /** Returns the time for ids and deliveries, which no minority of wrong clocks can advance. */
+  /** Returns the time for ids and deliveries. The request is refused while the clocks disagree. */
   static long getTimeMillis(KeyspaceReader keyspace) {
-    return keyspace.getTime().reachedMillis();
+    return keyspace.getExactTime().reachedMillis();
   }
 
   boolean exists() {
