@@ -22,7 +22,9 @@ If its group has no leader at the error, or [the repair stalls](read-error-repai
 After each failed open it listens as a refused process does. Once three opens have failed, each followed by reports of all other data members that are proven and hear a leader, it sets the data aside.
 A leader alone was rejected as the condition: an outage of two volumes would then use up the fault bound. An error that lasts 10 s on one volume costs a snapshot, and the space of the old data until that is deleted.
 
-**What remains.** A witness exits, and so does a replica while another member is down. The storage layer alone cannot decide.
+A witness does the same once a majority of each of its groups votes under a leader (`ReadErrorTest.witnessSetsALogAsideThatIsUnreadableAtItsStart`).
+
+**What remains.** A replica exits while another member is down, and its supervisor's restarts try again. The storage layer alone cannot decide.
 Two tests in `DamagedVolumeTest` show the conflict, with `ELOOP` in place of `EIO`. A start sees the same in `anUnreadableSegmentIsCorruption`, which is expected to fail, as in `aTemporarilyUnreadableSegmentGivesUpNothing`.
 
 **Failed attempt.** With a segment's read error reported as corruption, the first of these tests passed and the second failed.

@@ -112,11 +112,7 @@ class ReadErrorTest {
 
   @Test
   void witnessRewritesAnUnreadableLog() throws Exception {
-    ServerProcess witness =
-        cluster.getAllProcesses().stream()
-            .filter(process -> !members.contains(process.getName()))
-            .findFirst()
-            .orElseThrow();
+    ServerProcess witness = getWitness();
 
     failReads(witness, FIRST_SEGMENT_PATTERN);
 
@@ -146,6 +142,28 @@ class ReadErrorTest {
     cluster.start(members);
 
     assertNothingLost();
+  }
+
+  @Test
+  void witnessSetsALogAsideThatIsUnreadableAtItsStart() throws Exception {
+    ServerProcess stopped = getWitness();
+    stopped.stop();
+    for (Path file : listFiles(stopped, FIRST_SEGMENT_PATTERN)) {
+      faults.failReads(file);
+    }
+
+    cluster.start(stopped.getName());
+
+    cluster.waitUntilHealthy();
+    assertThat(stopped.getVolume().resolve("set-aside-1/log")).isNotEmptyDirectory();
+    load.verify();
+  }
+
+  private ServerProcess getWitness() {
+    return cluster.getAllProcesses().stream()
+        .filter(process -> !members.contains(process.getName()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The pause keeps {@code process} from deleting a listed file. */

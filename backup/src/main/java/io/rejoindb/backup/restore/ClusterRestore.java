@@ -11,9 +11,9 @@ import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigCreator;
 import io.rejoindb.config.PortableSettings;
-import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.config.TextFiles;
+import io.rejoindb.config.ballot.BallotGoal;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.Directories;
@@ -127,17 +127,15 @@ public final class ClusterRestore {
   }
 
   /**
-   * Returns the layout of the backup, and as removed groups those that were added later and have
-   * passed their slots on. A configuration that lacks a recipient of slots counts as outdated.
+   * Returns the layout of the backup, and as removed groups those that were added later and have no
+   * slots. A configuration that lacks a group which a log names counts as outdated.
    */
   private static ClusterLayout addRemovedGroups(RestorePoint point) throws IOException {
     ClusterLayout layout = point.manifest().layout();
     int firstId = layout.getGroupIdLimit();
     int idLimit = firstId;
     for (GroupId group : layout.getGroups()) {
-      for (SlotAssignment assignment : point.readOwnership(group).assignments()) {
-        idLimit = Math.max(idLimit, requireNonNullElse(assignment.recipient(), group).value() + 1);
-      }
+      idLimit = Math.max(idLimit, BallotGoal.findIdLimit(point.readOwnership(group)));
     }
     for (int id = firstId; id < idLimit; id++) {
       layout = layout.withAddedGroups(1).withoutGroup(new GroupId(id));

@@ -11,8 +11,10 @@ import io.rejoindb.backup.export.RecordSelection;
 import io.rejoindb.backup.live.ClusterBackup;
 import io.rejoindb.backup.point.FormerOwners;
 import io.rejoindb.backup.point.RestorePoint;
+import io.rejoindb.config.BallotState;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.Ports;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotSet;
@@ -371,6 +373,19 @@ class MovedSlotsRestoreTest {
               disk, RocksStoreFactory.createOffline(), StorageOptions.DEFAULT);
       assertThat(report.states().get(new GroupId(2)).history().epoch()).isGreaterThan(epoch);
     }
+  }
+
+  @Test
+  void aRestoredLayoutHasRemovedAGroupThatOnlyABallotLists() throws IOException {
+    ArchivedCluster.Group group = cluster.getGroup(0);
+    BallotState ballotState = BallotState.NONE.withAssignment(new GroupList(4, List.of()));
+    group.setOwnership(group.getOwnership().withBallotState(ballotState), 5);
+    archiveAllGroups(10);
+
+    ClusterLayout layout = restoreConfig(7000).getLayout();
+
+    assertThat(layout.getGroupIdLimit()).isEqualTo(4);
+    assertThat(layout.getGroups()).hasSize(3);
   }
 
   private ClusterConfig restoreConfig(int basePort) throws IOException {

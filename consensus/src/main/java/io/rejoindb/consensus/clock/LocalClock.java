@@ -1,8 +1,8 @@
 package io.rejoindb.consensus.clock;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static io.rejoindb.consensus.model.ClockReadings.isDiscontinuity;
 import static io.rejoindb.consensus.model.ClockReadings.toMicros;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.ClockAgreement;

@@ -53,6 +53,10 @@ public final class SteadyClocks {
     }
     return latest == null
         ? null
-        : new Step(possible, latest.minMicros(), Long.signum(wallOffsets.minMicros() - latest.minMicros()) * latest.getGapTo(wallOffsets));
+        : new Step(
+            possible,
+            latest.minMicros(),
+            Long.signum(wallOffsets.minMicros() - latest.minMicros())
+                * latest.getGapTo(wallOffsets));
   }
 }

@@ -1,6 +1,5 @@
 package io.rejoindb.server.core;
 
-import io.rejoindb.server.node.SystemWallClock;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.ClockAgreement;
@@ -24,7 +23,7 @@ import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.server.network.CoreEndpoint;
 import io.rejoindb.server.node.CoreView;
-import io.rejoindb.server.node.GroupClock;
+import io.rejoindb.server.node.SystemWallClock;
 import io.rejoindb.server.volume.CoreExecutor;
 import java.util.Objects;
 import java.util.function.BiConsumer;

@@ -320,10 +320,11 @@ final class Node implements NodeHandle {
    * Returns whether every other data member of a replica's group votes under a leader. It blocks.
    */
   boolean areAllPeersHealthy() {
-    return callCore(getGroups().getFirst(), Replica::countHealthyPeers)
-            .exceptionally(_ -> 0L)
-            .join()
-        >= getConfig().getLayout().groupSize() - 1;
+    return countHealthyPeers(getGroups().getFirst()) >= getConfig().getLayout().groupSize() - 1;
+  }
+
+  long countHealthyPeers(GroupId group) {
+    return callCore(group, Replica::countHealthyPeers).exceptionally(_ -> 0L).join();
   }
 
   @Override

@@ -14,9 +14,10 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what follows a read error in data that a replica needs to start. The storage may be
+ * Decides what follows a read error in data that a process needs to start. The storage may be
  * intact, so the data is set aside only if the error repeats while every other data member votes
- * under a leader. An outage of several volumes thus costs none. Confined to the main thread.
+ * under a leader. An outage of several volumes thus costs none. A witness has no records, and needs
+ * only a majority in each of its groups. Confined to the main thread.
  */
 final class UnreadableStart {
   private static final int PERSISTENT_ERROR_COUNT = 3;
@@ -46,18 +47,18 @@ final class UnreadableStart {
    * failure}.
    */
   void handleFailure(LocalDisk disk, IOException failure) throws IOException, InterruptedException {
-    if (!ReadErrors.isReadError(failure)
-        || node.getOptions().kind() != MemberKind.DATA
-        || ++errorCount > PERSISTENT_ERROR_COUNT) {
+    if (!ReadErrors.isReadError(failure) || ++errorCount > PERSISTENT_ERROR_COUNT) {
       throw failure;
     }
     String detail = Supervisor.describeFailure(failure);
     node.setState(Phase.STARTING, LifecycleEvent.VOLUME_UNREADABLE, detail);
-    GroupId group = node.getGroups().getFirst();
-    node.getCoreHost().startRefusedCore(group, MemberKind.DATA, null, (_, _) -> {});
+    MemberKind kind = node.getOptions().kind();
+    for (GroupId group : node.getGroups()) {
+      node.getCoreHost().startRefusedCore(group, kind, null, (_, _) -> {});
+    }
     try {
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < RETRY_DELAY.toNanos() || !node.areAllPeersHealthy()) {
+      while (System.nanoTime() - startNanos < RETRY_DELAY.toNanos() || !isDataDispensable()) {
         if (signalSource.pollSignal() != null) {
           return;
         }
@@ -71,8 +72,17 @@ final class UnreadableStart {
     if (errorCount == PERSISTENT_ERROR_COUNT) {
       node.logEvent(
           LifecycleEvent.VOLUME_CORRUPT, "the data stays unreadable, and is set aside: " + detail);
+      GroupId group = kind == MemberKind.DATA ? node.getGroups().getFirst() : null;
       VolumeOwner owner = new VolumeOwner(node.getConfig().getClusterId(), group, node.getName());
       VolumeRoot.open(disk, owner, StorageOptions.DEFAULT.log().blockSize()).setDataAside();
     }
+  }
+
+  private boolean isDataDispensable() {
+    if (node.getOptions().kind() == MemberKind.DATA) {
+      return node.areAllPeersHealthy();
+    }
+    int majority = node.getConfig().getLayout().groupSize() / 2 + 1;
+    return node.getGroups().stream().allMatch(group -> node.countHealthyPeers(group) >= majority);
   }
 }

@@ -1,10 +1,10 @@
 package io.rejoindb.simulation.host;
 
-import io.rejoindb.consensus.port.WallClock;
 import static io.rejoindb.simulation.kernel.EventLoop.MICROSECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 
+import io.rejoindb.consensus.port.WallClock;
 import io.rejoindb.simulation.kernel.EventLoop;
 
 /** The monotonic clock and the wall clock of one process. Durations are in nanoseconds. */
