@@ -73,6 +73,7 @@ final class Call<T> implements Request {
   private byte @Nullable [] token;
   private @Nullable Throwable lastFailure;
   private int failedAttemptCount;
+  private int moveCount;
   private boolean isInFlight;
   private boolean hasAmbiguousAttempt;
   private boolean isDone;
@@ -208,7 +209,7 @@ final class Call<T> implements Request {
     }
   }
 
-  /** Precedes {@link #onConnectionClosed} if the server has closed the connection. */
+  /** Precedes {@link #onConnectionClosed} if a leader has closed the connection. */
   void recordServerLoss(ServerAddress address, long lastReadNanos, long nowNanos) {
     if (epochCheck == null) {
       ServerLoss loss = new ServerLoss(address, nowNanos);
@@ -316,10 +317,35 @@ final class Call<T> implements Request {
     };
   }
 
-  @Override
-  public void onConnectionClosed(boolean wasSent, Throwable cause) {
+  /** Returns how often the call has left a connection on which another was slow. */
+  int getMoveCount() {
+    return moveCount;
+  }
+
+  /** Returns null if the attempt in flight must not be repeated. */
+  @Nullable DiscardedAttempt tryDiscardAttempt() {
+    if (isDone || command.kind == Command.Kind.AT_MOST_ONCE_WRITE) {
+      return null;
+    }
+    endAttempt(/* wasSent= */ true);
+    return new DiscardedAttempt(
+        epochCheck == null && ownerCheck == null ? 1 : OwnerCheck.REPLY_COUNT);
+  }
+
+  /** Sends a call that is on no connection again. */
+  void moveToOtherConnection() {
+    moveCount++;
+    getRouter().route(this);
+  }
+
+  private void endAttempt(boolean wasSent) {
     isInFlight = false;
     hasAmbiguousAttempt |= wasSent && epochCheck == null;
+  }
+
+  @Override
+  public void onConnectionClosed(boolean wasSent, Throwable cause) {
+    endAttempt(wasSent);
     if (mayEndServers) {
       fail("is not sent again, because two leaders ended while it was in flight", cause);
     }

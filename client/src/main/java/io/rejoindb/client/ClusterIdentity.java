@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.ProgressMessages;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RespVersion;
 import io.rejoindb.resp.TokenErrors;
@@ -109,7 +110,8 @@ final class ClusterIdentity {
             "feed-progress",
             "elapsed-time",
             "watermark-push",
-            TokenErrors.CAPABILITY);
+            TokenErrors.CAPABILITY,
+            ProgressMessages.CAPABILITY);
     if (settings.isProxy()) {
       capabilities.add("multiplexed");
       capabilities.add("wait-key-indexes");

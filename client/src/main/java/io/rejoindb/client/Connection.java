@@ -7,16 +7,20 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.rejoindb.resp.ProgressMessages;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MIN_BACKLOG_COUNT = 16;
+
+  /** A reply of this size blocks the connection while it arrives. */
+  private static final int MIN_BLOCKING_REPLY_BYTES = 4 << 20;
 
   /** The connect timeout of each IP address of a name but the last. */
   private static final int NEXT_ADDRESS_DELAY_MILLIS = 1_000;
@@ -51,12 +58,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final int[] callCounts = new int[TrafficClass.values().length];
 
   private @Nullable Channel channel;
+  private Consumer<Connection> blockListener = connection -> {};
+
+  /** The oldest request, once it is known to be slow. */
+  private @Nullable Request blockingRequest;
+
+  /** Whether the server has executed a request, and has not only held or redirected it. */
+  private boolean hasServed;
+
   private int pendingHandshakeReplyCount;
   private boolean isFlushScheduled;
   private boolean wasEstablished;
   private boolean isClosed;
   private long lastProgressNanos;
   private long lastReadNanos;
+  private long replyStartNanos;
   private long handshakeEndNanos;
   private long lastElapsedReportNanos;
 
@@ -339,17 +355,85 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     lastProgressNanos = context.getNanos();
     lastReadNanos = lastProgressNanos;
     try {
+      replyStartNanos = replyReader.getPartialReplyBytes() == 0 ? lastReadNanos : replyStartNanos;
       for (Reply reply; !isClosed && (reply = readReply(in)) != null; ) {
-        if (!replyReader.wasPush()) {
+        replyStartNanos = lastReadNanos;
+        if (replyReader.wasPush()) {
+          handlePush(reply);
+        } else {
           handleReply(reply);
-        } else if (!context.wakeListeners().tryHandlePush(reply)) {
-          context.identity().recordWatermark(reply);
         }
+      }
+      if (blockingRequest == null
+          && replyReader.getPartialReplyBytes() >= MIN_BLOCKING_REPLY_BYTES
+          && lastReadNanos - replyStartNanos >= ProgressMessages.MAX_DELAY_NANOS) {
+        markBlocked();
       }
     } catch (IOException | RuntimeException | Error failure) {
       // The rest of the input is lost. Netty's own handling allocates before it reports that.
       close(failure);
     }
+  }
+
+  private void handlePush(Reply push) {
+    Reply kind = Replies.toList(push).get(0);
+    if (kind.equals(ProgressMessages.SERVING)) {
+      hasServed = true;
+    } else if (kind.equals(ProgressMessages.RUNNING)) {
+      markBlocked();
+    } else if (!context.wakeListeners().tryHandlePush(push)) {
+      context.identity().recordWatermark(push);
+    }
+  }
+
+  private void markBlocked() {
+    blockingRequest = inFlight.peek();
+    blockListener.accept(this);
+  }
+
+  /** {@code listener} runs, possibly again, while the oldest request is known to be slow. */
+  void setBlockListener(Consumer<Connection> listener) {
+    blockListener = listener;
+  }
+
+  boolean isBlocked() {
+    return blockingRequest != null;
+  }
+
+  boolean isBlockedByWrite(int slot) {
+    return blockingRequest instanceof Call<?> call
+        && call.slot == slot
+        && call.getTrafficClass() == TrafficClass.WRITE;
+  }
+
+  boolean hasIncompleteCall() {
+    return Stream.concat(inFlight.stream(), unsent.stream())
+        .anyMatch(request -> request instanceof Call<?> call && !call.isDone());
+  }
+
+  /**
+   * Removes the calls behind the oldest request, as far as they can be repeated. Behind a large
+   * reply the server answers them too, so there a call moves only once.
+   */
+  List<Call<?>> removeBlockedCalls() {
+    List<Call<?>> calls = new ArrayList<>();
+    boolean isReceiving = replyReader.getPartialReplyBytes() > 0;
+    for (int index = 0, count = inFlight.size(); index < count; index++) {
+      Request request = inFlight.remove();
+      if (index > 0
+          && request instanceof Call<?> call
+          && !(isReceiving && call.getMoveCount() > 0)) {
+        DiscardedAttempt attempt = call.tryDiscardAttempt();
+        if (attempt != null) {
+          calls.add(call);
+          request = attempt;
+        }
+      }
+      inFlight.add(request);
+    }
+    unsent.removeIf(request -> request instanceof Call<?> call && calls.add(call));
+    calls.forEach(call -> countCall(call, -1));
+    return calls;
   }
 
   private void handleReply(Reply reply) throws IOException {
@@ -363,12 +447,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     Reply merged = request.mergeReply(reply);
     if (merged != null) {
       countCall(request, -1);
+      blockingRequest = null;
       inFlight.remove().onReply(this, merged);
     }
   }
 
   private boolean tryReserveReply(long heapBytes) {
-    return !(inFlight.peek() instanceof Call<?> call) || call.tryReserveReply(this, heapBytes);
+    return inFlight.peek() instanceof Call<?> call
+        ? call.tryReserveReply(this, heapBytes)
+        : !(inFlight.peek() instanceof DiscardedAttempt);
   }
 
   /** Frees the partial reply of {@code call}, whose reservation has ended. */
@@ -415,7 +502,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void closeAfterServer(Throwable cause) {
     for (Request request : inFlight) {
-      if (request instanceof Call<?> call && context.host().mayRequestEndServer()) {
+      if (request instanceof Call<?> call && hasServed && context.host().mayRequestEndServer()) {
         call.recordServerLoss(address, lastReadNanos, context.getNanos());
       }
     }

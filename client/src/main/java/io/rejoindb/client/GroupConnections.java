@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.ProgressMessages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>All calls share one connection to the leader. Replies arrive in request order, so a further
  * one is opened once reads and writes delay each other, and for calls that are marked as slow. It
  * is optional: if the leader refuses it, its calls use the shared one. It closes when idle.
+ *
+ * <p>A connection whose oldest request turns out to be slow is <em>detached</em>: its later calls
+ * move to another one, and it is reused once it has delivered its replies.
  */
 final class GroupConnections {
   /** After this silence a connection is assumed broken. Above the server's hold time. */
@@ -27,6 +31,14 @@ final class GroupConnections {
   private static final long DELAY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REOPEN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int MAX_DETACHED_COUNT = 16;
+
+  /** The calls that are expected to be slow leave the other detached connections to the rest. */
+  private static final int MAX_DETACHED_COUNT_FOR_SLOW_CALLS = 8;
+
+  /** Calls that have moved this often are among many slow ones, which new calls must not follow. */
+  private static final int MAX_MOVE_COUNT = 2;
 
   /** What a connection to the leader carries. */
   private enum Role {
@@ -40,11 +52,13 @@ final class GroupConnections {
   private final int groupId;
   private final Consumer<Throwable> leaderFailureListener;
   private final Map<Role, Connection> leaderConnections = new EnumMap<>(Role.class);
+  private final List<Connection> detachedConnections = new ArrayList<>();
   private final List<Connection> standbyConnections = new ArrayList<>();
   private final List<Connection> openConnections = new ArrayList<>();
 
   private volatile boolean hasEstablishedConnection;
   private TrafficClass separateClass = TrafficClass.READ;
+  private boolean isDetachedCheckScheduled;
   private int delayedCallCount;
   private long delayIntervalStartNanos;
 
@@ -75,7 +89,7 @@ final class GroupConnections {
 
   private Role selectRole(Call<?> call) {
     Connection shared = leaderConnections.get(Role.SHARED);
-    if (call.isSlow) {
+    if (call.isSlow || call.getMoveCount() >= MAX_MOVE_COUNT || mayWaitForLock(call)) {
       return leaderConnections.containsKey(Role.SLOW_CALLS) || mayOpenOptionalConnection()
           ? Role.SLOW_CALLS
           : Role.SHARED;
@@ -94,6 +108,49 @@ final class GroupConnections {
     return Role.SHARED;
   }
 
+  /** Each write that waits for the slot of a slow one would block a further connection. */
+  private boolean mayWaitForLock(Call<?> call) {
+    return !detachedConnections.isEmpty()
+        && call.getTrafficClass() == TrafficClass.WRITE
+        && detachedConnections.stream().anyMatch(each -> each.isBlockedByWrite(call.slot));
+  }
+
+  private void onConnectionBlocked(Connection connection) {
+    int maxCount =
+        connection.equals(leaderConnections.get(Role.SLOW_CALLS))
+            ? MAX_DETACHED_COUNT_FOR_SLOW_CALLS
+            : MAX_DETACHED_COUNT;
+    boolean hasReplacement =
+        findIdleConnection() != null
+            || (detachedConnections.size() < maxCount && mayOpenOptionalConnection());
+    if (hasReplacement && leaderConnections.values().remove(connection)) {
+      detachedConnections.add(connection);
+      scheduleDetachedCheck();
+      connection.removeBlockedCalls().forEach(Call::moveToOtherConnection);
+    }
+  }
+
+  private @Nullable Connection findIdleConnection() {
+    return detachedConnections.stream()
+        .filter(connection -> connection.getPendingCount() == 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The router's timer runs only while calls are pending. */
+  private void scheduleDetachedCheck() {
+    if (!isDetachedCheckScheduled && !detachedConnections.isEmpty()) {
+      isDetachedCheckScheduled = true;
+      context.scheduleTask(
+          IDLE_TIMEOUT_NANOS,
+          () -> {
+            isDetachedCheckScheduled = false;
+            closeStaleConnections(context.getNanos());
+            scheduleDetachedCheck();
+          });
+    }
+  }
+
   /** Returns the number of delayed calls in the current interval, including this one. */
   private int countDelayedCall() {
     long nowNanos = context.getNanos();
@@ -109,6 +166,11 @@ final class GroupConnections {
   }
 
   private Connection takeOrOpenConnection(ServerAddress leader) {
+    Connection idle = findIdleConnection();
+    if (idle != null) {
+      detachedConnections.remove(idle);
+      return idle;
+    }
     if (standbyConnections.isEmpty() || !standbyConnections.get(0).address.equals(leader)) {
       return openConnection(leader);
     }
@@ -173,6 +235,7 @@ final class GroupConnections {
 
   private Connection openConnection(ServerAddress address) {
     Connection connection = new Connection(context, address, this::onConnectionClosed);
+    connection.setBlockListener(this::onConnectionBlocked);
     connection.open(context.identity().createHandshake(groupId, context.settings()));
     // After this request, a leader that hands over redirects at once, and a standby holds calls
     // that arrive before it knows of the change.
@@ -198,6 +261,7 @@ final class GroupConnections {
 
   void onLeaderChanged() {
     leaderConnections.clear();
+    detachedConnections.clear();
   }
 
   boolean hasPendingRequests() {
@@ -219,15 +283,39 @@ final class GroupConnections {
         return true;
       }
     }
+    for (Connection connection : detachedConnections) {
+      if (connection.getSilenceNanos(nowNanos) > delayNanos + ProgressMessages.INTERVAL_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the leader has lately shown that it works on a slow call. */
+  boolean hasRunningCall(long nowNanos) {
+    for (Connection connection : openConnections) {
+      if (connection.isBlocked()
+          && connection.getSilenceNanos(nowNanos) < ProgressMessages.INTERVAL_NANOS) {
+        return true;
+      }
+    }
     return false;
   }
 
   /** Closes silent connections, which retries their calls, and idle ones to former leaders. */
   void closeStaleConnections(long nowNanos) {
     for (Connection connection : List.copyOf(openConnections)) {
+      if (detachedConnections.contains(connection) && isUnused(connection, nowNanos)) {
+        // This also ends a request whose call has timed out.
+        detachedConnections.remove(connection);
+        connection.close(new IOException("the connection is no longer used"));
+        continue;
+      }
       long silenceNanos = connection.getSilenceNanos(nowNanos);
       boolean isCurrent =
-          leaderConnections.containsValue(connection) || standbyConnections.contains(connection);
+          leaderConnections.containsValue(connection)
+              || standbyConnections.contains(connection)
+              || detachedConnections.contains(connection);
       boolean isStale =
           isCurrent
               ? silenceNanos > SILENCE_TIMEOUT_NANOS
@@ -239,12 +327,19 @@ final class GroupConnections {
     }
   }
 
+  private static boolean isUnused(Connection connection, long nowNanos) {
+    return connection.isBlocked()
+        ? !connection.hasIncompleteCall()
+        : connection.getPendingCount() == 0
+            && nowNanos - connection.getLastProgressNanos() >= IDLE_TIMEOUT_NANOS;
+  }
+
   void removeDoneCalls() {
     openConnections.forEach(Connection::removeDoneCalls);
   }
 
   void closeAll() {
-    leaderConnections.clear();
+    onLeaderChanged();
     List.copyOf(openConnections)
         .forEach(connection -> connection.close(new IOException("client closed")));
   }
@@ -256,8 +351,16 @@ final class GroupConnections {
     if (connection.wasEstablished()) {
       context.wakeListeners().wakeGroup(groupId);
     }
+    if (detachedConnections.remove(connection) && connection.hasCalls()) {
+      leaderFailureListener.accept(cause);
+    }
     if (!leaderConnections.values().remove(connection)) {
       return;
+    }
+    if (leaderConnections.isEmpty()
+        && !connection.wasEstablished()
+        && !detachedConnections.isEmpty()) {
+      leaderConnections.put(Role.SHARED, detachedConnections.remove(0));
     }
     if (leaderConnections.isEmpty() || (connection.wasEstablished() && connection.hasCalls())) {
       leaderFailureListener.accept(cause);

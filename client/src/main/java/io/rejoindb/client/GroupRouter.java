@@ -315,6 +315,7 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Returns whether calls are pending. */
   private boolean checkConnections(long nowNanos) {
     connections.closeStaleConnections(nowNanos);
+    hasProgressed |= connections.hasRunningCall(nowNanos);
     long probeDelayNanos = context.probeDelay().getNanos(nowNanos);
     if (connections.isLeaderSilent(nowNanos, probeDelayNanos)) {
       startSearchIfDue(nowNanos);

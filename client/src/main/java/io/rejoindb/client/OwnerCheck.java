@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnerCheck {
   private static final int COMMAND_INDEX = 1;
-  private static final int REPLY_COUNT = 3;
+  static final int REPLY_COUNT = 3;
 
   private final byte[][] checkRequest;
   private int replyCount;

@@ -42,6 +42,11 @@ final class ReplyReader {
     return skippedReplyBytes;
   }
 
+  /** Returns how much of an incomplete reply has arrived. */
+  long getPartialReplyBytes() {
+    return partialReplyBytes;
+  }
+
   void skipPartialReply() {
     if (decoder != null) {
       decoder.skipPartialReply();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.rejoindb.resp.ProgressMessages;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestDecoder;
 import io.rejoindb.resp.RequestLimits;
@@ -60,6 +61,9 @@ final class FakeServer implements AutoCloseable {
 
   /** While set, probes get a reply even if {@link #isSilent}. */
   volatile boolean answersProbes;
+
+  /** Whether a request with {@link #SLOW_KEY} is reported as running, once. */
+  volatile boolean reportsSlowRequests;
 
   /** While set, each new connection is closed at once. */
   volatile boolean refusesConnections;
@@ -121,6 +125,7 @@ final class FakeServer implements AutoCloseable {
     ByteBuf in = Unpooled.buffer();
     boolean isStalled = false;
     boolean acceptsPushes = false;
+    boolean hasServed = false;
     try (socket) {
       while (in.clear().writeBytes(socket.getInputStream(), 1 << 16) > 0 && !listener.isClosed()) {
         ByteBuf out = Unpooled.buffer();
@@ -134,13 +139,18 @@ final class FakeServer implements AutoCloseable {
           if (DISCONNECT.equals(reply)) {
             return;
           }
+          if (acceptsPushes && isDataRequest && !hasServed && equals(leader)) {
+            hasServed = true;
+            writePush(Reply.array(ProgressMessages.SERVING), out);
+          }
+          if (!isStalled && reportsSlowRequests && words.contains(SLOW_KEY)) {
+            writePush(Reply.array(ProgressMessages.RUNNING), out);
+          }
           isStalled |= reply == null;
           acceptsPushes |= words.contains("watermark-push");
           if (!isStalled) {
             if (acceptsPushes && isDataRequest && !(reply instanceof Reply.SimpleError)) {
-              int typeIndex = out.writerIndex();
-              describeWatermark().encode(out, RespVersion.RESP2);
-              out.setByte(typeIndex, '>');
+              writePush(describeWatermark(), out);
             }
             reply.encode(out, RespVersion.RESP2);
           }
@@ -150,6 +160,12 @@ final class FakeServer implements AutoCloseable {
     } catch (IOException e) {
       // The client or the test closed the socket.
     }
+  }
+
+  private static void writePush(Reply array, ByteBuf out) {
+    int typeIndex = out.writerIndex();
+    array.encode(out, RespVersion.RESP2);
+    out.setByte(typeIndex, '>');
   }
 
   private Reply answer(List<String> request) {

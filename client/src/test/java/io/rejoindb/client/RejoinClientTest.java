@@ -78,9 +78,6 @@ class RejoinClientTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A router counts each server that ends, whether or not it has led",
-      withExceptions = AssertionError.class)
   void endOfAServerThatNeverLedDoesNotFailTheCallThatItHeld() throws Exception {
     first.standby = second;
     while (second.standbySockets.isEmpty()) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The engine on a caller's event loop, against a scripted server. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -204,10 +203,8 @@ class RoutingEngineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All calls on single slots share a connection, whose replies are in order",
-      withExceptions = AssertionError.class)
   void slowCallDoesNotFailTheCallOfAnotherSlot() {
+    server.reportsSlowRequests = true;
     CompletableFuture<Reply> result = new CompletableFuture<>();
 
     loop.execute(() -> {
@@ -216,6 +213,23 @@ class RoutingEngineTest {
     });
 
     assertThat(result.join()).isEqualTo(Reply.integer(1));
+  }
+
+  @Test
+  void writeBehindSlowCallsMovesWithItsToken() {
+    server.reportsSlowRequests = true;
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+
+    loop.execute(() -> {
+      for (int slot = 0; slot < 4; slot++) {
+        engine.submit(Arguments.encodeAll("GET", FakeServer.SLOW_KEY), slot, false, reply -> {});
+      }
+      engine.submit(Arguments.encodeAll("INCR", "key"), SLOT, true, result::complete);
+    });
+
+    assertThat(result.join()).isEqualTo(Reply.integer(1));
+    assertThat(server.dataRequests.stream().filter(words -> words.contains("INCR")).distinct())
+        .hasSize(1);
   }
 
   private CompletableFuture<Reply> submit(boolean isWrite, String... words) {

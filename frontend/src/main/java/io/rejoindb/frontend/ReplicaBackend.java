@@ -274,6 +274,11 @@ final class ReplicaBackend implements Backend, RequestRouter.Connection<RecordEx
   }
 
   @Override
+  public void onRequestSubmitted() {
+    client.onRequestSubmitted();
+  }
+
+  @Override
   public Reply redirectToGroup(int slot, @Nullable GroupId owner) {
     return client.getGroupRedirects().redirectFromLeader(slot, owner);
   }

@@ -149,9 +149,6 @@ class RouterCommandsTest extends ServingFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch ends by its bytes, but not by its work",
-      withExceptions = AssertionError.class)
   void batchEndsBeforeItDoesMoreWorkThanOneScriptMay() {
     // Each run does about a seventh of that work.
     String loop = "for\ti=1,600\tdo\tstring.rep(string.rep('x',1000),1000)end";

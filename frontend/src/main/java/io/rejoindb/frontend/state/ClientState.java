@@ -20,6 +20,7 @@ import io.rejoindb.pubsub.SubscriptionCommands;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.routing.SessionCheck;
+import io.rejoindb.resp.ProgressMessages;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.TokenErrors;
 import io.rejoindb.topology.Topology;
@@ -47,6 +48,7 @@ public final class ClientState
 
   private ClientProfile profile = ClientProfile.GENERIC;
   private @Nullable WatermarkPusher watermarkPusher;
+  private @Nullable ProgressPusher progressPusher;
   private boolean followsStandby;
   private boolean acceptsFeedProgress;
   private boolean acceptsTokenErrors;
@@ -122,6 +124,10 @@ public final class ClientState
       watermarkPusher = new WatermarkPusher(context);
       sequence.setShared();
     }
+    if (capabilities.contains(ProgressMessages.CAPABILITY)) {
+      progressPusher = new ProgressPusher(connection, sequence);
+      sequence.setLongRequestListener(progressPusher::watchLongRequest);
+    }
     if (capabilities.contains("rollback-proofs")) {
       // Anybody can invent a watermark, so only a user that may write can stop the gateways.
       sessionCheck.enableStoredProof(session.findRole() != AccessRole.READ_ONLY);
@@ -149,6 +155,12 @@ public final class ClientState
   public void restartWatermarkPushes() {
     if (watermarkPusher != null) {
       watermarkPusher = new WatermarkPusher(context);
+    }
+  }
+
+  public void onRequestSubmitted() {
+    if (progressPusher != null) {
+      progressPusher.onRequestSubmitted();
     }
   }
 

@@ -28,6 +28,9 @@ final class BatchCommands {
   /** It also ends after reading or writing this much, so that each command has its own limits. */
   private static final int MAX_DATA_BYTES = 512 << 10;
 
+  /** And after this much work, which takes about 0.1 s, so that it meets its router's timeout. */
+  private static final int MAX_WORK_BYTES = 64 << 20;
+
   private final CommandHandlers handlers;
 
   BatchCommands(CommandHandlers handlers) {
@@ -46,6 +49,7 @@ final class BatchCommands {
   private Reply executeReadBatch(KeyspaceReader keyspace, Arguments arguments) {
     List<Invocation> steps = RouterSyntax.parseBatch(arguments);
     checkReadsOnly(steps, arguments);
+    long startWorkBytes = keyspace.getRows().getWorkBytes();
     List<Reply> replies = new ArrayList<>(steps.size());
     for (Invocation step : steps) {
       try {
@@ -56,7 +60,7 @@ final class BatchCommands {
         }
         replies.add(failure.toReply());
       }
-      if (keyspace.getReadBytes() >= MAX_DATA_BYTES) {
+      if (isBatchFull(keyspace, startWorkBytes)) {
         break;
       }
     }
@@ -66,6 +70,7 @@ final class BatchCommands {
   private Reply executeWriteBatch(KeyspaceWriter keyspace, Arguments arguments) {
     List<Invocation> steps = RouterSyntax.parseBatch(arguments);
     List<Reply> replies = new ArrayList<>(steps.size());
+    long startWorkBytes = keyspace.getRows().getWorkBytes();
     long replyBytes = 0;
     for (Invocation step : steps) {
       Reply reply = tryExecuteInBatch(keyspace, step, replies.isEmpty());
@@ -75,11 +80,17 @@ final class BatchCommands {
       replies.add(reply);
       replyBytes += ReplySizes.estimateHeapBytes(reply);
       if (replyBytes >= MAX_REPLY_BYTES
-          || Math.max(keyspace.getReadBytes(), keyspace.getWrittenBytes()) >= MAX_DATA_BYTES) {
+          || keyspace.getWrittenBytes() >= MAX_DATA_BYTES
+          || isBatchFull(keyspace, startWorkBytes)) {
         break;
       }
     }
     return Reply.array(replies);
+  }
+
+  private static boolean isBatchFull(KeyspaceReader keyspace, long startWorkBytes) {
+    return keyspace.getReadBytes() >= MAX_DATA_BYTES
+        || keyspace.getRows().getWorkBytes() - startWorkBytes >= MAX_WORK_BYTES;
   }
 
   /**

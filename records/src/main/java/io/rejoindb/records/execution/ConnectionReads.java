@@ -139,7 +139,13 @@ final class ConnectionReads {
     switch (turn.nextStep()) {
       case LOOP -> batch.state = ReadBatch.State.READY;
       case SHORT_WORKER -> startWorker(session, batch, Workers.Pool.SHORT_READS);
-      case LONG_WORKER -> startWorker(session, batch, Workers.Pool.LONG_READS);
+      case LONG_WORKER -> {
+        if (batch.getRemainingRequests().getFirst().tryStartLongExecution()) {
+          startWorker(session, batch, Workers.Pool.LONG_READS);
+        } else {
+          finishTurn(session, batch, new ReadTurn(1, ReadTurn.NextStep.LOOP));
+        }
+      }
       case CLOCK_ENTRY -> advanceLoggedClock(session, batch);
       case REJECTION -> batch.state = ReadBatch.State.REJECTED;
     }

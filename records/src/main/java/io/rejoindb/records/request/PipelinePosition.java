@@ -19,6 +19,7 @@ public final class PipelinePosition {
   private final PipelineRedirections redirections;
   private final long number;
   private final boolean isWrite;
+  private boolean isLong;
 
   PipelinePosition(
       @Nullable RequestSequence sequence,
@@ -77,6 +78,19 @@ public final class PipelinePosition {
       sequence.markRedirected(redirections, NO_SLOT, replyForSlot);
       sequence.markRefused(number, replyForSlot.apply(slot));
     }
+  }
+
+  /** Declares that the request may take long, or waits for one that does. */
+  public void markLong() {
+    if (sequence != null && !isLong) {
+      isLong = true;
+      sequence.reportLongRequest(number);
+    }
+  }
+
+  /** See {@link RequestSequence#withdrawLaterRequests}. */
+  boolean isWithdrawn() {
+    return sequence != null && sequence.isWithdrawn(number);
   }
 
   /** Keeps the later requests from being executed before this one is submitted again. */

@@ -45,6 +45,9 @@ public final class Request {
   /** The slot of a request that has no key. */
   public static final int NO_SLOT = CommandSpec.NO_SLOT;
 
+  private static final Reply WITHDRAWN_ERROR =
+      Reply.error("NOTAPPLIED the request is behind a slow one; send it on another connection");
+
   /** How a request ended. */
   public enum Outcome {
     /** {@link #getReply} is the answer. It may be a NOTAPPLIED or UNKNOWNOUTCOME error. */
@@ -454,6 +457,16 @@ public final class Request {
         && !RequestSequence.isNotApplied(reply)) {
       listener.onWriteExecuted(firstCommand, reply, isSnapshotRead);
     }
+  }
+
+  /** Precedes an execution that may take long. Returns false if it has refused the request. */
+  public boolean tryStartLongExecution() {
+    if (position.isWithdrawn()) {
+      refuseExecution(WITHDRAWN_ERROR);
+      return false;
+    }
+    position.markLong();
+    return true;
   }
 
   /** Takes the place of {@link #execute}, with {@code error} as the reply. */

@@ -4,6 +4,7 @@ import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.resp.Reply;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public final class RequestSequence {
 
   /** Those of all pipelines so far. The client may not have read any of them. */
   private PipelineRedirections allRedirections = new PipelineRedirections();
+
+  private volatile LongConsumer longRequestListener = _ -> {};
+
+  // The numbers of the withdrawn requests are above the first, and at most the second.
+  private long slowNumber;
+  private long lastWithdrawnNumber;
 
   private boolean hasEndedRefusal;
   private long slotRedirectionCount;
@@ -76,6 +83,28 @@ public final class RequestSequence {
   /** Sets whether the client has declared that a refused write need not stop the later ones. */
   public void setIndependentWrites(boolean areIndependent) {
     hasIndependentWrites = areIndependent;
+  }
+
+  /** {@code listener} gets, on any thread, the number of each request that may take long. */
+  public void setLongRequestListener(LongConsumer listener) {
+    longRequestListener = listener;
+  }
+
+  /**
+   * Declares that the client sends the requests behind {@code number} again on another connection.
+   * Those that may take long are refused here; the others cost little, and writes have tokens.
+   */
+  public synchronized void withdrawLaterRequests(long number) {
+    slowNumber = number;
+    lastWithdrawnNumber = lastNumber;
+  }
+
+  synchronized boolean isWithdrawn(long number) {
+    return number > slowNumber && number <= lastWithdrawnNumber;
+  }
+
+  void reportLongRequest(long number) {
+    longRequestListener.accept(number);
   }
 
   /** Appends {@code request}, which has never been submitted, and returns its new number. */

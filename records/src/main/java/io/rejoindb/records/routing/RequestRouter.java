@@ -59,6 +59,9 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
      */
     boolean reserveReplyMemory(E exchange);
 
+    /** Precedes the execution of each request in this process. */
+    default void onRequestSubmitted() {}
+
     /**
      * Returns the answer to a request for {@code slot}, which this group does not own.
      *
@@ -437,6 +440,7 @@ public final class RequestRouter<E extends RequestRouter.Exchange>
       sequence.endDeferral();
     }
     submitted.add(exchange);
+    connection.onRequestSubmitted();
     pipeline.submit(exchange.getRequest());
   }
 

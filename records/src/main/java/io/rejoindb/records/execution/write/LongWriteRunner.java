@@ -97,7 +97,7 @@ final class LongWriteRunner {
       // Two first attempts must not wait for each other's locks.
       if (sharesSlot
           && ((own != null && own.holdsLock()) ? other.isRepeating() : other.holdsLock())) {
-        return queuesAwaitingLock.add(queue);
+        return waitForLock(queue);
       }
     }
     return false;
@@ -110,8 +110,10 @@ final class LongWriteRunner {
             .anyMatch(write -> write.listsOtherKeys && write.isRepeating());
   }
 
-  void waitForLock(WriteQueue queue) {
-    queuesAwaitingLock.add(queue);
+  /** Returns false if {@code queue} was already waiting. */
+  boolean waitForLock(WriteQueue queue) {
+    queue.getFirstRequest().getPosition().markLong();
+    return queuesAwaitingLock.add(queue);
   }
 
   void cancelLockWait(WriteQueue queue) {

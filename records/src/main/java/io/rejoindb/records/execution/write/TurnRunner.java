@@ -168,6 +168,12 @@ final class TurnRunner {
         fetcher.fetchRows(queue, rows.getMissedRead());
         return Step.FETCHING;
       }
+      if (stager.isOwner(queue)) {
+        // Only an execution deletes its staged values.
+        request.getPosition().markLong();
+      } else if (!request.tryStartLongExecution()) {
+        return Step.EXECUTED;
+      }
       longWrites.addRequest(queue);
       return Step.SUSPENDED;
     } finally {
