@@ -6,6 +6,8 @@
 
 **Cause.** `LiveSite.observeGroups` asks only the seats and the listed names, and a template lists none.
 
-**Open.** No fix has been tried yet. A round could also ask every name that the last inventory assigns.
+**Fix.** A round also asks every name that the last inventory assigns. A name that a round has not asked is not retired, since it may be an operator's replacement.
 
-**Test.** `LiveSiteTest.seatsASuccessorThatOnlyTheAddressTemplateResolves` is expected to fail.
+**Cost.** One further request for each name without a seat.
+
+**Test.** `LiveSiteTest.seatsASuccessorThatOnlyTheAddressTemplateResolves`.

@@ -6,6 +6,8 @@
 
 **Cause.** Only exceptions count as failures. A rejected request or status is a result, and a round skips the check of the layout.
 
-**Open.** No fix has been tried yet. Rejections and a failed `LayoutCheck` could count as failures, while the known groups are still repaired. The administrator's password needs a periodic check.
+**Fix.** A refused request, a group whose members all reject the status request, and a failed `LayoutCheck` count as failures. The known groups are still repaired. Before each `list`, the controller has one leader check the administrator's password, with a request that names no action.
 
-**Test.** `LiveSiteTest.countsARoundInWhichEveryProcessRejectsThePassword` and `countsARoundWhoseLayoutLacksAGroupWithSlots` are expected to fail.
+**Cost.** One request for each `list`.
+
+**Test.** `LiveSiteTest.countsARoundInWhichEveryProcessRejectsThePassword` and `countsARoundWhoseLayoutLacksAGroupWithSlots`. The administrator's password was checked on real processes.

@@ -6,6 +6,8 @@
 
 **Cause.** `HookCalls.startProcess` avoids only the machines of names with a seat.
 
-**Open.** No fix has been tried yet. It could count every assigned name of the group.
+**Fix.** It avoids the machines of all assigned names of the group.
 
-**Test.** `ControllerRoundTest.startsNoSuccessorOnTheMachineOfASpare` is expected to fail.
+**Cost.** A member waits if a spare's machine is the only one left.
+
+**Test.** `ControllerRoundTest.startsNoSuccessorOnTheMachineOfASpare`.

@@ -6,6 +6,9 @@
 
 **Cause.** The hook lists a pending member only as `detached`, which counts as a repair only while the call is recent.
 
-**Open.** No fix has been tried yet. A silent seat with a `detached` line and no `member` line could count as a running repair. The simulator has no pending pods.
+**Fix.** With `--keep-names`, a silent seat with a `detached` line and no `member` line counts as a running repair, and is logged as a wait. A fenced member does not wait for it, since its start releases no intact volume.
+The pause for a mass failure counts only machines with members: other applications' nodes had hidden the outage of a zone.
 
-**Test.** `ControllerRoundTest.keepsASecondVolumeWhileTheFirstReplacementIsPending` is expected to fail.
+**Cost.** A member of a down machine waits as long as the other's pod is pending.
+
+**Tests.** In `ControllerRoundTest`: `keepsASecondVolumeWhileTheFirstReplacementIsPending`, `replacesAFencedMemberWhileAnotherReplacementIsPending` and `machinesWithoutMembersDoNotHideAMassFailure`. The simulator has no pending pods.

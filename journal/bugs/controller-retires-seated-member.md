@@ -6,6 +6,10 @@
 
 **Cause.** `RetirementRules` takes two inventories that say `down` as proof that the machine was down between them.
 
-**Open.** No fix has been tried yet. The group could first commit that the name never gets a seat. A boot counter in the hook's condition would also do.
+**Fix.** A controller seats a spare only in place of a dead member. So a spare whose machine is merely down is now retired only while the member in its seat responds. Otherwise the next name gets that seat, and the spare is retired as replaced.
 
-**Test.** `ControllerRoundTest.doesNotRetireASpareThatGotASeatDuringTheRound` is expected to fail.
+**Rejected.** Never retiring such a spare would close the race, but every recovery that lacks a volume waits for all listed names, which is likelier than the race.
+
+**What remains.** The member in the seat fails too, between the status and the hook's `retire`, and the spare's machine boots and fails again in that time. That needs a boot counter in the hook's condition, which existing hooks lack.
+
+**Tests.** `ControllerRoundTest.doesNotRetireASpareThatGotASeatDuringTheRound`. `doesNotRetireASpareWhosePredecessorAlsoFailedDuringTheRound` is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Any later generation counts as the restart, and the hook returns as soon as the pod's deletion is accepted.
 
-**Open.** No fix has been tried yet. The hook could wait until the pod with the old UID is gone, which needs the permission to get pods.
+**Fix.** The hook polls the pod until it is gone, or is a new one without a `deletionTimestamp`. The job may therefore also get its pods.
 
-**Test.** `RestartJobTest.hookAsksWhetherTheDeletedPodIsGone` is expected to fail. It runs the hook with a fake `curl`.
+**Test.** `RestartJobTest.hookWaitsUntilTheDeletedPodIsGone` runs the generated hook with a fake `curl`. No kubelet was run.

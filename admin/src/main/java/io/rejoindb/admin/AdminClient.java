@@ -236,21 +236,31 @@ public final class AdminClient {
 
   /** Also asks {@code additionalNames}, which neither the layout nor the address file need list. */
   public GroupView observeGroup(GroupId group, List<MemberName> additionalNames) {
-    StatusCollector collector = createCollector();
-    additionalNames.forEach(collector::includeName);
-    return collector.observeGroups(List.of(group)).getFirst();
+    return collectViews(List.of(group), additionalNames).getFirst();
   }
 
   /** Asks every process of {@code groups} for its status, concurrently. */
   public List<GroupView> observeGroups(Collection<GroupId> groups) {
     List<GroupView> views = collectViews(groups);
-    LayoutCheck.checkRecipients(config, views);
+    checkLayout(views);
     return views;
+  }
+
+  /** Throws if {@code views} show a group with slots that the configuration lacks. */
+  public void checkLayout(List<GroupView> views) {
+    LayoutCheck.checkRecipients(config, views);
   }
 
   /** Unlike {@link #observeGroups}, it works while the configuration lacks an added group. */
   public List<GroupView> collectViews(Collection<GroupId> groups) {
-    return createCollector().observeGroups(groups);
+    return collectViews(groups, List.of());
+  }
+
+  /** Also asks {@code additionalNames}, which neither the layout nor the address file need list. */
+  public List<GroupView> collectViews(Collection<GroupId> groups, List<MemberName> additionalNames) {
+    StatusCollector collector = createCollector();
+    additionalNames.forEach(collector::includeName);
+    return collector.observeGroups(groups);
   }
 
   private StatusCollector createCollector() {

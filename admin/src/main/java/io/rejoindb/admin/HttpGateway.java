@@ -154,6 +154,22 @@ final class HttpGateway implements ProcessGateway {
   }
 
   @Override
+  public void checkAdministratorPassword(MemberName name, Address address) {
+    // A process checks the password before it finds that the path names no action.
+    String password = secrets.readPassword(AccessRole.ADMINISTRATOR);
+    var request = new HttpTransport.Request(Endpoints.ACTION_PREFIX, password, "{}", statusTimeout);
+    try {
+      var _ = fetchBody(name, address, request);
+    } catch (IOException e) {
+      if (e instanceof ResponseException response
+          && response.statusCode == HttpURLConnection.HTTP_FORBIDDEN) {
+        throw new AdminException(
+            "%s rejects %s".formatted(name, secrets.getPasswordFile(AccessRole.ADMINISTRATOR)), e);
+      }
+    }
+  }
+
+  @Override
   public DigestReport requestDigest(MemberName name, Address address, @Nullable LogIndex index) {
     String query = index == null ? "" : "?" + Endpoints.INDEX_PARAMETER + "=" + index;
     String password = secrets.readPassword(AccessRole.ADMINISTRATOR);

@@ -45,4 +45,7 @@ public interface ProcessGateway {
    * to append a marker. A failure is part of the result.
    */
   DigestReport requestDigest(MemberName name, Address address, @Nullable LogIndex index);
+
+  /** Throws {@link AdminException} if the process answers, and rejects that password. */
+  default void checkAdministratorPassword(MemberName name, Address address) {}
 }

@@ -178,6 +178,19 @@ public final class ClusterConfig {
     return !listensOnLoopback || get(Settings.REQUIRE_AUTHENTICATION);
   }
 
+  /**
+   * Throws {@link ConfigException} unless the file chooses for or against TLS.
+   *
+   * @param subject what would send passwords and records beyond loopback
+   */
+  public void requireTlsChoice(String subject) {
+    if (findExplicitValue(Settings.TLS_ENABLED) == null) {
+      throw new ConfigException(
+          "%s: %s would send passwords and records over the network in the clear; under [tls], set enabled = true and supply certificates (docs/security-changes.md), or set enabled = false if the network is trusted"
+              .formatted(file, subject));
+    }
+  }
+
   /** Returns the TLS files, or nothing if TLS is off. */
   public Optional<TlsFiles> findTlsFiles() {
     return get(Settings.TLS_ENABLED) ? Optional.of(getTlsFiles()) : Optional.empty();

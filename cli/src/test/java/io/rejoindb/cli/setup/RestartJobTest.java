@@ -1,5 +1,7 @@
 package io.rejoindb.cli.setup;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.HookCommand;
@@ -12,21 +14,27 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestartJobTest {
-  /** Logs its arguments, and finds the pod only in its first two calls. */
+  /** Answers the deletion, shows the terminating pod, fails once, and then gives LAST_RESPONSE. */
   private static final String FAKE_CURL =
-      "curl() { cat >/dev/null; echo \"$*\" >>requests; [ $(wc -l <requests) -le 2 ] || return 22; }\n";
+      """
+      curl() {
+        cat >/dev/null; echo "$*" >>requests
+        case $(wc -l <requests) in
+          1) ;;
+          2) echo '{"deletionTimestamp": "2027-01-01T00:00:00Z"} status=200' ;;
+          3) echo ' status=503' ;;
+          *) echo "$LAST_RESPONSE" ;;
+        esac
+      }
+      """;
 
   /** Otherwise a member that restarts by itself counts as restarted, before its pod is stopped. */
-  @Test
-  @ExpectedToFail(
-      value = "The hook returns as soon as the deletion is accepted",
-      withExceptions = AssertionError.class)
-  void hookAsksWhetherTheDeletedPodIsGone(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"{} status=404", "{} status=200"})
+  void hookWaitsUntilTheDeletedPodIsGone(String lastResponse, @TempDir Path directory) throws IOException {
     Map<String, Object> settings =
         Map.of("addresses.file", "", "addresses.template", "{name}.db.shop.svc.cluster.local:7000");
     ClusterConfig config =
@@ -43,9 +51,10 @@ class RestartJobTest {
     Files.writeString(directory.resolve("token"), "token");
 
     new HookCommand("cd '" + directory + "'\n" + FAKE_CURL + hook, Duration.ofMinutes(1))
-        .run(Map.of("REJOINDB_MEMBER", "orders-0-0"));
+        .run(Map.of("REJOINDB_MEMBER", "orders-0-0", "LAST_RESPONSE", lastResponse));
 
-    assertThat(Files.readAllLines(directory.resolve("requests")).getLast())
-        .doesNotContain("DELETE");
+    assertThat(Files.readAllLines(directory.resolve("requests")))
+        .extracting(request -> request.contains("DELETE"))
+        .containsExactly(true, false, false, false);
   }
 }

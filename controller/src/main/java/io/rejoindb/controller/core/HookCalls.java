@@ -1,5 +1,8 @@
 package io.rejoindb.controller.core;
 
+import io.rejoindb.admin.status.GroupView;
+import java.util.stream.Stream;
+import java.util.Optional;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.MemberKind;
@@ -70,9 +73,8 @@ final class HookCalls {
     boolean isWitness = layout.isWitness(newName);
     List<MemberName> peers =
         groups.stream()
-            .flatMap(group -> group.view().getSeats().stream())
-            .map(Seat::name)
-            .filter(name -> !name.equals(oldName))
+            .flatMap(this::streamProcessNames)
+            .filter(name -> !name.equals(oldName) && !name.equals(newName))
             .distinct()
             .toList();
     Set<Placement.Machine> peerMachines =
@@ -105,6 +107,15 @@ final class HookCalls {
         "on an empty volume on %s in zone %s, for %s: %s"
             .formatted(machine.host(), machine.zone(), oldName, reason),
         start);
+  }
+
+  /** Includes the spares, since each can get a seat on its present machine. */
+  private Stream<MemberName> streamProcessNames(GroupSurvey group) {
+    GroupView view = group.view();
+    return Stream.concat(
+        view.getSeats().stream().map(Seat::name),
+        assignments.keySet().stream()
+            .filter(name -> view.layout().findGroup(name).equals(Optional.of(view.group()))));
   }
 
   Decision retireName(MemberName name, @Nullable String oldHost, String reason) {

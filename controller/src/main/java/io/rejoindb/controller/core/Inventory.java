@@ -61,7 +61,7 @@ public final class Inventory {
   }
 
   /** Returns the machine on which the scheduler starts each name. */
-  SortedMap<MemberName, Machine> getAssignments() {
+  public SortedMap<MemberName, Machine> getAssignments() {
     return Collections.unmodifiableSortedMap(assignments);
   }
 

@@ -86,20 +86,21 @@ final class ReplacementRules {
     return decisions;
   }
 
-  /** A machine whose members have all been replaced no longer counts. */
+  /** A machine without members does not count: it may serve other applications. */
   private Optional<Decision> findMassFailure(Inventory inventory) {
-    long machineCount =
-        inventory.getMachines().stream().filter(machine -> !machine.isFenced()).count();
-    long downCount =
+    List<Inventory.Machine> machines =
         inventory.getAssignments().values().stream()
-            .filter(machine -> machine.state() == MachineState.DOWN)
+            .filter(machine -> !machine.isFenced())
             .distinct()
-            .count();
+            .toList();
+    int machineCount = machines.size();
+    long downCount =
+        machines.stream().filter(machine -> machine.state() == MachineState.DOWN).count();
     return downCount > Math.max(1, machineCount * settings.maxDownPercent() / 100)
         ? Optional.of(
             Decision.createWait(
                 "site",
-                "replacements pause, because %d of %d machines are down, which is over %d%%"
+                "replacements pause, because %d of %d machines with members are down, which is over %d%%"
                     .formatted(downCount, machineCount, settings.maxDownPercent())))
         : Optional.empty();
   }
@@ -113,11 +114,34 @@ final class ReplacementRules {
         return true;
       }
     }
-    return group.deadSeats().stream().map(DeadSeat::successor).anyMatch(hookCalls::isRecent)
+    if (group.deadSeats().stream().map(DeadSeat::successor).anyMatch(hookCalls::isRecent)
         || survey.listDataSeats().stream()
             .anyMatch(seat ->
                 survey.isOnNewVolume(seat)
-                    || (hookCalls.isRecent(seat.name()) && !survey.isResponding(seat.name())));
+                    || (hookCalls.isRecent(seat.name()) && !survey.isResponding(seat.name())))) {
+      return true;
+    }
+    // The start of a fenced member releases no intact volume, so it need not wait.
+    Optional<MemberName> pending =
+        findPendingMember(survey)
+            .filter(_ -> group.deadSeats().stream().noneMatch(DeadSeat::isFenced));
+    pending.ifPresent(name ->
+        decisions.add(
+            Decision.createWait(name, "its volume is detached, and it has no new one yet")));
+    return pending.isPresent();
+  }
+
+  /** Returns a member whose {@code start} has released its volume, and has not yet placed it. */
+  private Optional<MemberName> findPendingMember(GroupSurvey group) {
+    Inventory inventory = group.inventory();
+    return group.listDataSeats().stream()
+        .map(Seat::name)
+        .filter(name ->
+            settings.keepsNames()
+                && inventory.findAssignedMachine(name).isEmpty()
+                && !inventory.listVolumeMachines(name).isEmpty()
+                && !group.isResponding(name))
+        .findFirst();
   }
 
   private static Decision replaceMember(GroupView view, DeadSeat seat) {
@@ -137,7 +161,7 @@ final class ReplacementRules {
   private Decision beginRepair(DamagedGroup group, int repairCount, long now) {
     String delay = Quantities.formatDuration(settings.replacementDelay());
     DeadSeat seat =
-        group.deadSeats().stream().filter(dead -> isDue(dead, now)).findFirst().orElse(null);
+        group.deadSeats().stream().filter(dead -> isDue(dead, now)).max(Comparator.comparing(DeadSeat::isFenced)).orElse(null);
     if (seat == null) {
       DeadSeat first = group.deadSeats().getFirst();
       return Decision.createWait(

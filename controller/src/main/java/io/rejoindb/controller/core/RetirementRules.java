@@ -35,15 +35,17 @@ final class RetirementRules {
         .getAssignments()
         .forEach((name, machine) -> {
           GroupSurvey group = layout.findGroup(name).map(groupsById::get).orElse(null);
-          if (group == null || group.hasSeat(name) || hookCalls.isRecent(name)) {
+          if (group == null
+              || group.hasSeat(name)
+              || hookCalls.isRecent(name)
+              || !group.view().containsName(name)) {
             return;
           }
           boolean isCommitted = isMembershipCommitted(group.view());
           if (isReplaced(group, name) && (isCommitted || !group.hasLeader())) {
             decisions.add(hookCalls.retireName(name, null, "a later name has its seat"));
           } else if (isCommitted
-              && !machine.state().isRunning()
-              && machine.equals(previousAssignments.get(name))) {
+              && !machine.state().isRunning() && isUnlikelyToGetSeat(group, name, machine)) {
             decisions.add(
                 hookCalls.retireName(name, machine.host(), "it has no seat, and " + machine));
           }
@@ -57,15 +59,25 @@ final class RetirementRules {
    * may be an operator's replacement, whose index need not follow the controller's rule.
    */
   private static boolean isReplaced(GroupSurvey group, MemberName name) {
-    List<Seat> seats = group.listDataSeats();
-    int index = ClusterLayout.getMemberIndex(name);
-    return index < ClusterLayout.getMemberIndex(seats.get(index % seats.size()).name())
+    return ClusterLayout.getMemberIndex(name) < ClusterLayout.getMemberIndex(getSeatHolder(group, name))
         && group
             .view()
             .getObservation(name)
             .findCore(group.view().group())
             .filter(core -> core.report().history() == null)
             .isEmpty();
+  }
+
+  /** Another controller seats a spare as soon as it boots, if the member in its seat is dead. */
+  private boolean isUnlikelyToGetSeat(GroupSurvey group, MemberName name, Inventory.Machine machine) {
+    return machine.equals(previousAssignments.get(name))
+        && (machine.isFenced() || group.isResponding(getSeatHolder(group, name)));
+  }
+
+  /** Returns the member in the seat that a controller would give to {@code name}. */
+  private static MemberName getSeatHolder(GroupSurvey group, MemberName name) {
+    List<Seat> seats = group.listDataSeats();
+    return seats.get(ClusterLayout.getMemberIndex(name) % seats.size()).name();
   }
 
   private static boolean isMembershipCommitted(GroupView view) {

@@ -40,8 +40,12 @@ public final class DecisionLog {
     try {
       action.run();
     } catch (RuntimeException e) {
-      failureCount.incrementAndGet();
-      writeEvent("FAILED", subject, e.getMessage() == null ? e.toString() : e.getMessage());
+      writeFailure("FAILED", subject, e.getMessage() == null ? e.toString() : e.getMessage());
     }
+  }
+
+  void writeFailure(String kind, String subject, String text) {
+    failureCount.incrementAndGet();
+    writeEvent(kind, subject, text);
   }
 }

@@ -1,5 +1,10 @@
 package io.rejoindb.controller.host;
 
+import static java.util.Objects.requireNonNull;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.admin.status.Observation;
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.AdminClient;
 import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.consensus.status.RequestResult;
@@ -22,6 +27,11 @@ public final class LiveSite implements Site {
   private final boolean isDryRun;
   private final Set<Decision.Effect> runningEffects = ConcurrentHashMap.newKeySet();
   private volatile Round lastRound = new Round(System.nanoTime(), List.of());
+
+  private List<GroupView> views = List.of();
+
+  /** Those of the last inventory. An address template lists no name without a seat. */
+  private List<MemberName> assignedNames = List.of();
 
   private record Round(long endTime, List<Decision> decisions) {}
 
@@ -63,12 +73,45 @@ public final class LiveSite implements Site {
   @Override
   public void observeGroups(Consumer<List<GroupView>> callback) {
     AdminClient current = client.withCurrentLayout();
-    callback.accept(current.collectViews(current.getConfig().getLayout().getGroups()));
+    views = current.collectViews(current.getConfig().getLayout().getGroups(), assignedNames);
+    // The groups that this controller can see are still repaired.
+    log.runLoggingFailure("site", () -> current.checkLayout(views));
+    views.forEach(view -> log.runLoggingFailure("group-" + view.group(), () -> checkAccess(view)));
+    callback.accept(views);
+  }
+
+  private static void checkAccess(GroupView view) {
+    if (view.getResponders().stream().allMatch(responder -> responder.report().kind() == MemberKind.WITNESS)) {
+      for (Observation observation : view.observations()) {
+        if (observation.isRejected()) {
+          throw new AdminException(
+              "no member gives its status; %s: %s"
+                  .formatted(observation.name(), requireNonNull(observation.failure()).detail()));
+        }
+      }
+    }
   }
 
   @Override
   public void listInventory(Consumer<Inventory> callback) {
-    callback.accept(hook.listInventory());
+    if (!isDryRun) {
+      log.runLoggingFailure("site", this::checkAdministratorPassword);
+    }
+    Inventory inventory = hook.listInventory();
+    assignedNames = List.copyOf(inventory.getAssignments().keySet());
+    callback.accept(inventory);
+  }
+
+  /** The password would otherwise be used first in an outage. */
+  private void checkAdministratorPassword() {
+    views.stream()
+        .flatMap(view -> view.findLeader().stream())
+        .findFirst()
+        .ifPresent(leader ->
+            client
+                .getGateway()
+                .checkAdministratorPassword(
+                    leader.name(), requireNonNull(leader.observation().address())));
   }
 
   /** Each effect has its own thread, so that a slow hook delays no declaration. */
@@ -95,7 +138,7 @@ public final class LiveSite implements Site {
       case Decision.Request request -> {
         RequestResult result = client.send(request.target(), request.group(), request.action());
         if (!result.accepted()) {
-          log.writeEvent(
+          log.writeFailure(
               "REJECTED",
               decision.subject(),
               "by " + request.target().name() + ": " + result.detail());

@@ -1,5 +1,6 @@
 package io.rejoindb.controller.core;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
@@ -22,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rounds over scripted processes and inventories. Member {@code i} starts on machine {@code i}. */
 class ControllerRoundTest implements Site {
@@ -46,9 +46,6 @@ class ControllerRoundTest implements Site {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A member with only a detached volume counts as a repair for 30 s",
-      withExceptions = AssertionError.class)
   void keepsASecondVolumeWhileTheFirstReplacementIsPending() {
     Controller controller = createController(true);
     stopMachine(1);
@@ -63,9 +60,6 @@ class ControllerRoundTest implements Site {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The placement counts only the names with a seat",
-      withExceptions = AssertionError.class)
   void startsNoSuccessorOnTheMachineOfASpare() {
     machines.assignName(SPARE, "m5");
     cluster.startUnlistedProcess(SPARE);
@@ -75,21 +69,64 @@ class ControllerRoundTest implements Site {
   }
 
   @Test
+  void doesNotRetireASpareThatGotASeatDuringTheRound() {
+    assertSeatedSpareIsNotRetired(true);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Two inventories do not show that a machine was down between them",
       withExceptions = AssertionError.class)
-  void doesNotRetireASpareThatGotASeatDuringTheRound() {
+  void doesNotRetireASpareWhosePredecessorAlsoFailedDuringTheRound() {
+    assertSeatedSpareIsNotRetired(false);
+  }
+
+  @Test
+  void replacesAFencedMemberWhileAnotherReplacementIsPending() {
+    Controller controller = createController(true);
+    stopMachine(1);
+    Decision.Start first = runUntilStart(controller);
+    inventoryEditor = text -> text.replace("member " + first.name(), "detached " + first.name());
+    stopMachine(3);
+    setState(3, MachineState.FENCED);
+
+    time += Duration.ofMinutes(1).toNanos();
+    controller.runRound();
+
+    assertThat(effects)
+        .extracting(effect -> ((Decision.Start) effect).name().value())
+        .containsExactly("orders-0-1", "orders-0-3");
+  }
+
+  @Test
+  void machinesWithoutMembersDoNotHideAMassFailure() {
+    IntStream.range(7, 30).forEach(index -> setState(index, MachineState.UP));
+    stopMachine(1);
+    stopMachine(2);
+    var controller = new Controller(this, new ControllerSettings(REPLACEMENT_DELAY, 16, 10, true));
+
+    controller.runRound();
+    time += REPLACEMENT_DELAY.toNanos();
+    controller.runRound();
+
+    assertThat(effects).isEmpty();
+  }
+
+  private void assertSeatedSpareIsNotRetired(boolean isPredecessorDown) {
     Controller controller = createController(false);
     machines.assignName(SPARE, "m5");
     FakeProcess spare = cluster.startUnlistedProcess(SPARE);
     spare.running = false;
     setState(5, MachineState.DOWN);
-    stopMachine(1);
+    if (isPredecessorDown) {
+      stopMachine(1);
+    }
     controller.runRound();
 
     // The spare's machine boots, another controller gives it the seat, and the machine fails again.
     onList =
         () -> {
+          stopMachine(1);
           FakeProcess leader = cluster.getProcess("orders-0-0");
           var replacement = new AdminAction.ReplaceMember(new MemberName("orders-0-1"), SPARE);
           var _ = cluster.send(leader.name, leader.address, GROUP, replacement);

@@ -24,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Dry runs over scripted processes. The machine of one member is down, and its successor is listed.
@@ -64,9 +63,6 @@ class LiveSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A round asks only the seats and the names in the address file",
-      withExceptions = AssertionError.class)
   void seatsASuccessorThatOnlyTheAddressTemplateResolves() {
     runRounds();
 
@@ -74,9 +70,6 @@ class LiveSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only exceptions count as failures",
-      withExceptions = AssertionError.class)
   void countsARoundInWhichEveryProcessRejectsThePassword() {
     cluster.config.getLayout().getGroups().stream()
         .flatMap(group -> cluster.getProcesses(group).stream())
@@ -88,9 +81,6 @@ class LiveSiteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A round does not check the layout against the owners of the slots",
-      withExceptions = AssertionError.class)
   void countsARoundWhoseLayoutLacksAGroupWithSlots() {
     GroupId group = new GroupId(0);
     SlotOwnership ownership =

@@ -8,7 +8,7 @@ metadata: {name: "@SERVICE@-rolling-restart", namespace: "@NAMESPACE@"}
 rules:
   - apiGroups: [""]
     resources: [pods]
-    verbs: [delete]
+    verbs: [delete, get]
     resourceNames: [@POD_NAMES@]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -42,9 +42,16 @@ spec:
             - /etc/rejoindb/cluster.toml
             - --hook
             - >-
+              call_api() {
               sed 's/^/Authorization: Bearer /' token |
-              curl --fail --silent --show-error --output /dev/null --cacert ca.crt --header @-
-              --request DELETE "$API_URL/api/v1/namespaces/@NAMESPACE@/pods/$REJOINDB_MEMBER"
+              curl --silent --show-error --cacert ca.crt --header @- "$@"
+              "$API_URL/api/v1/namespaces/@NAMESPACE@/pods/$REJOINDB_MEMBER"; };
+              call_api --fail --output /dev/null --request DELETE || exit;
+              while sleep 0.2; do
+              case $(call_api --write-out ' status=%{http_code}') in
+              *'"deletionTimestamp"'*) ;;
+              *status=200|*status=404) exit 0;;
+              esac; done
           securityContext:
             allowPrivilegeEscalation: false
           volumeMounts:
