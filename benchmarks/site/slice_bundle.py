@@ -74,6 +74,8 @@ def prepare_bundle(options):
         directory = bundle / "configs" / name
         layout = ["--groups", options.groups, "--group-size", options.group_size, "--witnesses", options.witnesses]
         run_program(get_launcher(bundle, name), "config", "create", "--directory", directory, "--name", "orders", *layout)
+        config_file = directory / "cluster.toml"
+        config_file.write_text(config_file.read_text().replace("[tls]\n", "[tls]\nenabled = false\n"))
         placement = ["--config", directory / "cluster.toml", "--machines", machine_file]
         placement += ["--base-port", options.base_port + 1]
         addresses = addresses or run_program(bundle / "tool/rejoindb", "placement", *placement)

@@ -86,7 +86,7 @@ class HostRun:
         config_file = shutil.copytree(bundle / "configs" / system, self.work_directory / "config") / "cluster.toml"
         if "tls" in self.run.variants:
             shutil.copytree(bundle / "tls", config_file.parent / "tls")
-            config_file.write_text(config_file.read_text().replace("[tls]\n", "[tls]\nenabled = true\n"))
+            config_file.write_text(config_file.read_text().replace("[tls]\nenabled = false\n", "[tls]\nenabled = true\n"))
         self.output_directory.mkdir(parents=True, exist_ok=True)
         (self.work_directory / "volumes").mkdir()
         return PEERS.get(system, RejoinMachine)(

@@ -43,8 +43,9 @@ run_kubectl create namespace shop
 
 "$launcher" config create --directory orders --name orders --groups 51
 sed -i 's/^# file = .*/file = ""/; s/^# template = .*/template = "{name}.db.shop.svc.cluster.local:7100"/' orders/cluster.toml
+sed -i 's/^# enabled = false/enabled = false/' orders/cluster.toml
 apply_manifests cluster
-sed -i 's/^# enabled = false/enabled = true/' orders/cluster.toml
+sed -i 's/^enabled = false/enabled = true/' orders/cluster.toml
 for part in cluster init gateway restart; do apply_manifests $part; done
 for part in backup archive; do apply_manifests $part --claim offsite; done
 

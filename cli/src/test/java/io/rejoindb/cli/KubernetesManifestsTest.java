@@ -1,5 +1,6 @@
 package io.rejoindb.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.cli.setup.KubernetesManifests;
@@ -105,6 +106,16 @@ class KubernetesManifestsTest {
   }
 
   @Test
+  void refusesPlainTextThatWasNotChosen() throws IOException {
+    Map<String, Object> settings =
+        Map.of("addresses.file", "", "addresses.template", "{name}.db.shop.svc.cluster.local:7000");
+    ClusterConfig config = ConfigCreator.createCluster(directory, LAYOUT, Map.of(), settings);
+
+    assertThatThrownBy(() -> new KubernetesManifests(config, "rejoindb"))
+        .hasMessageContainingAll("enabled = true", "enabled = false");
+  }
+
+  @Test
   void prometheusDiscoversThePods() throws IOException {
     assertThat(formatCluster(LAYOUT, "rejoindb", "1Gi"))
         .containsAnyOf("prometheus.io/scrape", "kind: PodMonitor", "kind: ServiceMonitor");
@@ -148,7 +159,7 @@ class KubernetesManifestsTest {
       throws IOException {
     Map<String, Object> settings =
         Map.of(
-            "addresses.file",
+            "tls.enabled", false, "addresses.file",
             "",
             "addresses.template",
             "{name}." + serviceName + ".shop.svc.cluster.local:7000");

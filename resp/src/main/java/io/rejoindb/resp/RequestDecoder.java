@@ -1,5 +1,6 @@
 package io.rejoindb.resp;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
@@ -85,6 +86,23 @@ public final class RequestDecoder {
     return null;
   }
 
+  /**
+   * A web page can make a browser send HTTP, TLS or STUN to a loopback port, with lines of its
+   * choice after the first. The latter two start with a control character.
+   */
+  private static void rejectOtherProtocols(byte[][] words) {
+    boolean isBinary = words.length > 0 && words[0].length > 0 && (words[0][0] & 0xff) < ' ';
+    boolean isHttp =
+        words.length == 3
+            && words[1].length > 0
+            && words[1][0] == '/'
+            && new String(words[2], ISO_8859_1).startsWith("HTTP/1.");
+    if (isBinary || isHttp) {
+      throw new RespProtocolException(
+          "expected RESP, but got " + (isHttp ? "HTTP" : "TLS or another binary protocol"));
+    }
+  }
+
   private byte @Nullable [][] readRequestStart(ByteBuf in) {
     if (!reader.readLine(in)) {
       return null;
@@ -92,6 +110,7 @@ public final class RequestDecoder {
     if (reader.getLineType() != '*') {
       byte[][] words = InlineCommandParser.parseArguments(reader.copyLine());
       reader.releaseLine();
+      rejectOtherProtocols(words);
       return words.length == 0 ? null : words;
     }
     // Valkey ignores arrays with a count of zero or less.

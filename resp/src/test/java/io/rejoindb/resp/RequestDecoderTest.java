@@ -65,6 +65,9 @@ class RequestDecoderTest {
         "*1\r\n$-1\r\n",
         "*1\r\n$1\r\nab\r\n",
         "get \"a\r\n",
+        "DEL /key HTTP/1.1\r\n",
+        "\026\003\001\r\nFLUSHALL\r\n",
+        "\000\003\r\nFLUSHALL\r\n",
         "get \"a\"b\r\n"
       })
   void rejectsMalformedInput(String input) {

@@ -56,6 +56,15 @@ public final class DashboardServer implements AutoCloseable {
 
   public DashboardServer(AdminClient client, InetSocketAddress address) throws IOException {
     this.client = client;
+    ClusterConfig config = client.getConfig();
+    if (!address.getAddress().isLoopbackAddress()) {
+      config.requireTlsChoice("a dashboard beyond loopback");
+      if (config.findTlsFiles().isPresent()) {
+        throw new ConfigException(
+            "the dashboard has no TLS, so it would take this cluster's passwords in the clear on %s; listen on loopback, behind a tunnel or a proxy with TLS"
+                .formatted(address.getHostString()));
+      }
+    }
     authenticationRequired =
         client.getConfig().isAuthenticationRequired(address.getAddress().isLoopbackAddress());
     BasicAuthenticator authenticator =

@@ -59,6 +59,7 @@ public final class KubernetesManifests {
           config.getFile()
               + ": Kubernetes needs addresses.file = \"\" and addresses.template = \"{name}.SERVICE.NAMESPACE.svc.cluster.local:7000\"");
     }
+    config.requireTlsChoice("the pods");
     serviceName = template.group(1);
     Address address = Ports.parseAddress(serviceName + ":" + template.group(3));
     commonValues.put("SERVICE", serviceName);

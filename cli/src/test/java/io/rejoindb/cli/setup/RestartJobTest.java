@@ -36,7 +36,7 @@ class RestartJobTest {
   @ValueSource(strings = {"{} status=404", "{} status=200"})
   void hookWaitsUntilTheDeletedPodIsGone(String lastResponse, @TempDir Path directory) throws IOException {
     Map<String, Object> settings =
-        Map.of("addresses.file", "", "addresses.template", "{name}.db.shop.svc.cluster.local:7000");
+        Map.of("tls.enabled", false, "addresses.file", "", "addresses.template", "{name}.db.shop.svc.cluster.local:7000");
     ClusterConfig config =
         ConfigCreator.createCluster(
             directory.resolve("config"), new ClusterLayout("orders", 1, 3, 0), Map.of(), settings);

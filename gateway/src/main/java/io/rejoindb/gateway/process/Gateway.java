@@ -79,6 +79,9 @@ final class Gateway {
             config.getLayout().groupSize());
     addresses = AddressBook.open(config, options.addressFile());
     host = resolveHost(options.listenAddress());
+    if (!isConfinedToLoopback()) {
+      config.requireTlsChoice("a gateway with clients or replicas beyond loopback");
+    }
     security = TransportSecurity.create(config);
     passwordHashes = config.getSecrets().readPasswordHashes();
     EngineFactory factory =
@@ -174,9 +177,12 @@ final class Gateway {
 
   /** The gateway has no password of its own, so its clients need one if a replica does. */
   private boolean isAuthenticationRequired() {
-    return config.isAuthenticationRequired(
-        host.isLoopbackAddress()
-            && ReplicaEngines.listReplicas(addresses).stream().allMatch(Gateway::isLoopback));
+    return config.isAuthenticationRequired(isConfinedToLoopback());
+  }
+
+  private boolean isConfinedToLoopback() {
+    return host.isLoopbackAddress()
+        && ReplicaEngines.listReplicas(addresses).stream().allMatch(Gateway::isLoopback);
   }
 
   private static boolean isLoopback(Address address) {

@@ -34,6 +34,9 @@ record StartInputs(
     TransportSecurity security = TransportSecurity.create(config);
     AddressBook addressBook = openAddressBook(config, options);
     ListenAddresses addresses = ListenAddresses.resolve(options, addressBook);
+    if (!addresses.host().isLoopbackAddress()) {
+      config.requireTlsChoice("a process that listens on " + addresses.host().getHostAddress());
+    }
     security.setAdvertisedHost(addresses.advertisedAddress().host());
     return new StartInputs(config, groups, secrets, security, addressBook, addresses);
   }

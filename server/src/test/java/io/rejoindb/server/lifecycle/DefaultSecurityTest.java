@@ -36,16 +36,14 @@ class DefaultSecurityTest {
 
   /** No port is bound: a node only resolves its addresses. */
   @Test
-  @ExpectedToFail(
-      value = "TLS is optional for every address",
-      withExceptions = AssertionError.class)
   void refusesPlainTextBeyondLoopback() {
     ServerOptions options =
         cluster.createOptions("t-0-0", cluster.getVolume("t-0-0"), new Address("0.0.0.0", 8000));
 
     assertThatThrownBy(
             () -> new Node(options, new Signals(), new EventLog(options.name(), _ -> {})).close())
-        .isInstanceOf(ConfigException.class);
+        .isInstanceOf(ConfigException.class)
+.hasMessageContainingAll("enabled = true", "enabled = false");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.rejoindb.server.lifecycle;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
@@ -25,8 +26,9 @@ class NodeTest {
   void advertisesAReachableAddressAndRequiresAuthenticationBeyondLoopback(
       String arguments, String expectedAddress, boolean expectedRequired, @TempDir Path directory)
       throws IOException {
+    ClusterLayout layout = new ClusterLayout("t", 1, 3, 0);
     Path configFile =
-        ConfigCreator.createCluster(directory, new ClusterLayout("t", 1, 3, 0), 7000).getFile();
+        ConfigCreator.createCluster(directory, layout, ConfigCreator.assignLoopbackAddresses(layout, 7000), Map.of("tls.enabled", false)).getFile();
     String[] commandLine =
         Stream.concat(
                 Stream.of("replica", "--config", configFile.toString(), "--name", "t-0-0"),
