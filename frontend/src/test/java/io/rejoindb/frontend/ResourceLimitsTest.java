@@ -459,7 +459,7 @@ class ResourceLimitsTest extends FrontendTestBase {
 
     client.sendRaw("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET b 1\r\n");
 
-    assertThat(client.receive()).startsWith("-ERR unknown command 'POST'");
+    assertThat(client.receive()).startsWith("-ERR Protocol error: expected RESP, but got HTTP");
     assertThatThrownBy(client::receive).isInstanceOf(EOFException.class);
     assertThat(server.connect().call("GET b")).isEqualTo("nil");
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.admin.dashboard;
 
+import io.rejoindb.config.ConfigException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +20,6 @@ import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterConfig;
-import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.RereadValue;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,14 +56,8 @@ public final class DashboardServer implements AutoCloseable {
 
   public DashboardServer(AdminClient client, InetSocketAddress address) throws IOException {
     this.client = client;
-    ClusterConfig config = client.getConfig();
     if (!address.getAddress().isLoopbackAddress()) {
-      config.requireTlsChoice("a dashboard beyond loopback");
-      if (config.findTlsFiles().isPresent()) {
-        throw new ConfigException(
-            "the dashboard has no TLS, so it would take this cluster's passwords in the clear on %s; listen on loopback, behind a tunnel or a proxy with TLS"
-                .formatted(address.getHostString()));
-      }
+      client.getConfig().requireTlsChoice("a dashboard beyond loopback");
     }
     authenticationRequired =
         client.getConfig().isAuthenticationRequired(address.getAddress().isLoopbackAddress());

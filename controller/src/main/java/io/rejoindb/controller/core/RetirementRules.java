@@ -37,8 +37,7 @@ final class RetirementRules {
           GroupSurvey group = layout.findGroup(name).map(groupsById::get).orElse(null);
           if (group == null
               || group.hasSeat(name)
-              || hookCalls.isRecent(name)
-              || !group.view().containsName(name)) {
+              || hookCalls.isRecent(name)) {
             return;
           }
           boolean isCommitted = isMembershipCommitted(group.view());
@@ -55,11 +54,12 @@ final class RetirementRules {
   }
 
   /**
-   * Returns whether no controller will give {@code name} a seat again. A process on an empty volume
+   * Returns whether no controller will give {@code name} a seat again. A process on an empty volume, or one that was not asked,
    * may be an operator's replacement, whose index need not follow the controller's rule.
    */
   private static boolean isReplaced(GroupSurvey group, MemberName name) {
     return ClusterLayout.getMemberIndex(name) < ClusterLayout.getMemberIndex(getSeatHolder(group, name))
+        && group.view().containsName(name)
         && group
             .view()
             .getObservation(name)
