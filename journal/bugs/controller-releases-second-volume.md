@@ -7,7 +7,7 @@
 **Cause.** The hook lists a pending member only as `detached`, which counts as a repair only while the call is recent.
 
 **Fix.** With `--keep-names`, a silent seat with a `detached` line and no `member` line counts as a running repair, and is logged as a wait. A fenced member does not wait for it, since its start releases no intact volume.
-The pause for a mass failure counts only machines with members: other applications' nodes had hidden the outage of a zone.
+The pause for a mass failure also counts other applications' down machines, without which the outage of a zone looked small. A first attempt counted only machines with members on both sides, so that any two failures paused a small cluster for good.
 
 **Cost.** A member of a down machine waits as long as the other's pod is pending.
 

@@ -257,7 +257,8 @@ public final class AdminClient {
   }
 
   /** Also asks {@code additionalNames}, which neither the layout nor the address file need list. */
-  public List<GroupView> collectViews(Collection<GroupId> groups, List<MemberName> additionalNames) {
+  public List<GroupView> collectViews(
+      Collection<GroupId> groups, List<MemberName> additionalNames) {
     StatusCollector collector = createCollector();
     additionalNames.forEach(collector::includeName);
     return collector.observeGroups(groups);

@@ -1,7 +1,7 @@
 package io.rejoindb.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.cli.setup.KubernetesManifests;
 import io.rejoindb.config.ClusterConfig;
@@ -159,7 +159,9 @@ class KubernetesManifestsTest {
       throws IOException {
     Map<String, Object> settings =
         Map.of(
-            "tls.enabled", false, "addresses.file",
+            "tls.enabled",
+            false,
+            "addresses.file",
             "",
             "addresses.template",
             "{name}." + serviceName + ".shop.svc.cluster.local:7000");

@@ -83,7 +83,11 @@ public final class Settings {
               "Directory of the cluster secret, the password hashes and the passwords."));
 
   static final Setting<Boolean> TLS_ENABLED =
-      register(Setting.ofBoolean("tls.enabled", false, "Use TLS on all three ports. Beyond loopback, it must be set: false accepts plain text."));
+      register(
+          Setting.ofBoolean(
+              "tls.enabled",
+              false,
+              "Use TLS on all three ports. Beyond loopback, it must be set: false accepts plain text."));
   static final Setting<Boolean> TLS_TRANSITIONAL =
       register(
           Setting.ofBoolean(

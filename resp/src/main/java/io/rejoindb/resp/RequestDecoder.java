@@ -1,6 +1,7 @@
 package io.rejoindb.resp;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.function.LongPredicate;

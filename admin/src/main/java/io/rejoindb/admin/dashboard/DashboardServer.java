@@ -1,6 +1,5 @@
 package io.rejoindb.admin.dashboard;
 
-import io.rejoindb.config.ConfigException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import io.rejoindb.admin.status.MemberState;
 import io.rejoindb.admin.status.MemberStatus;
 import io.rejoindb.admin.status.StatusText;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.RereadValue;
 import java.io.IOException;
 import java.io.InputStream;

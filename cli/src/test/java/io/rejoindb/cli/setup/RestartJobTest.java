@@ -1,7 +1,5 @@
 package io.rejoindb.cli.setup;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.HookCommand;
@@ -15,6 +13,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestartJobTest {
   /** Answers the deletion, shows the terminating pod, fails once, and then gives LAST_RESPONSE. */
@@ -34,9 +34,16 @@ class RestartJobTest {
   /** Otherwise a member that restarts by itself counts as restarted, before its pod is stopped. */
   @ParameterizedTest
   @ValueSource(strings = {"{} status=404", "{} status=200"})
-  void hookWaitsUntilTheDeletedPodIsGone(String lastResponse, @TempDir Path directory) throws IOException {
+  void hookWaitsUntilTheDeletedPodIsGone(String lastResponse, @TempDir Path directory)
+      throws IOException {
     Map<String, Object> settings =
-        Map.of("tls.enabled", false, "addresses.file", "", "addresses.template", "{name}.db.shop.svc.cluster.local:7000");
+        Map.of(
+            "tls.enabled",
+            false,
+            "addresses.file",
+            "",
+            "addresses.template",
+            "{name}.db.shop.svc.cluster.local:7000");
     ClusterConfig config =
         ConfigCreator.createCluster(
             directory.resolve("config"), new ClusterLayout("orders", 1, 3, 0), Map.of(), settings);

@@ -1,8 +1,6 @@
 package io.rejoindb.controller.core;
 
 import io.rejoindb.admin.status.GroupView;
-import java.util.stream.Stream;
-import java.util.Optional;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Placement;
 import io.rejoindb.consensus.model.MemberKind;
@@ -12,8 +10,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the decisions that call the hook, places their processes, and spaces their retries. */

@@ -74,6 +74,10 @@ public final class Inventory {
     return volumeMachines.getOrDefault(name, List.of());
   }
 
+  boolean hasVolumes(Machine machine) {
+    return volumeMachines.values().stream().anyMatch(machines -> machines.contains(machine));
+  }
+
   /** Returns whether {@code name} has a volume, and has none outside the fenced machines. */
   boolean areAllVolumesFenced(MemberName name) {
     List<Machine> machines = listVolumeMachines(name);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Replaces the data members of dead machines, in groups that have a leader. */
 final class ReplacementRules {
@@ -86,21 +87,26 @@ final class ReplacementRules {
     return decisions;
   }
 
-  /** A machine without members does not count: it may serve other applications. */
+  /**
+   * A machine whose members have all been replaced no longer counts as down. One that has never had
+   * any does, since most machines of a failed zone may serve other applications.
+   */
   private Optional<Decision> findMassFailure(Inventory inventory) {
-    List<Inventory.Machine> machines =
-        inventory.getAssignments().values().stream()
-            .filter(machine -> !machine.isFenced())
-            .distinct()
+    long machineCount =
+        inventory.getMachines().stream().filter(machine -> !machine.isFenced()).count();
+    Set<Inventory.Machine> assigned = Set.copyOf(inventory.getAssignments().values());
+    List<Inventory.Machine> downMachines =
+        inventory.getMachines().stream()
+            .filter(machine -> machine.state() == MachineState.DOWN)
+            .filter(machine -> assigned.contains(machine) || !inventory.hasVolumes(machine))
             .toList();
-    int machineCount = machines.size();
-    long downCount =
-        machines.stream().filter(machine -> machine.state() == MachineState.DOWN).count();
-    return downCount > Math.max(1, machineCount * settings.maxDownPercent() / 100)
+    int downCount = downMachines.size();
+    return downMachines.stream().filter(assigned::contains).count() > 1
+            && downCount > machineCount * settings.maxDownPercent() / 100
         ? Optional.of(
             Decision.createWait(
                 "site",
-                "replacements pause, because %d of %d machines with members are down, which is over %d%%"
+                "replacements pause, because %d of %d machines are down, which is over %d%%"
                     .formatted(downCount, machineCount, settings.maxDownPercent())))
         : Optional.empty();
   }
@@ -161,7 +167,10 @@ final class ReplacementRules {
   private Decision beginRepair(DamagedGroup group, int repairCount, long now) {
     String delay = Quantities.formatDuration(settings.replacementDelay());
     DeadSeat seat =
-        group.deadSeats().stream().filter(dead -> isDue(dead, now)).max(Comparator.comparing(DeadSeat::isFenced)).orElse(null);
+        group.deadSeats().stream()
+            .filter(dead -> isDue(dead, now))
+            .max(Comparator.comparing(DeadSeat::isFenced))
+            .orElse(null);
     if (seat == null) {
       DeadSeat first = group.deadSeats().getFirst();
       return Decision.createWait(

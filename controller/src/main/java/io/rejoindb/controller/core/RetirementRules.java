@@ -35,16 +35,15 @@ final class RetirementRules {
         .getAssignments()
         .forEach((name, machine) -> {
           GroupSurvey group = layout.findGroup(name).map(groupsById::get).orElse(null);
-          if (group == null
-              || group.hasSeat(name)
-              || hookCalls.isRecent(name)) {
+          if (group == null || group.hasSeat(name) || hookCalls.isRecent(name)) {
             return;
           }
           boolean isCommitted = isMembershipCommitted(group.view());
           if (isReplaced(group, name) && (isCommitted || !group.hasLeader())) {
             decisions.add(hookCalls.retireName(name, null, "a later name has its seat"));
           } else if (isCommitted
-              && !machine.state().isRunning() && isUnlikelyToGetSeat(group, name, machine)) {
+              && !machine.state().isRunning()
+              && isUnlikelyToGetSeat(group, name, machine)) {
             decisions.add(
                 hookCalls.retireName(name, machine.host(), "it has no seat, and " + machine));
           }
@@ -54,11 +53,13 @@ final class RetirementRules {
   }
 
   /**
-   * Returns whether no controller will give {@code name} a seat again. A process on an empty volume, or one that was not asked,
-   * may be an operator's replacement, whose index need not follow the controller's rule.
+   * Returns whether no controller will give {@code name} a seat again. A process on an empty
+   * volume, or one that was not asked, may be an operator's replacement, whose index need not
+   * follow the controller's rule.
    */
   private static boolean isReplaced(GroupSurvey group, MemberName name) {
-    return ClusterLayout.getMemberIndex(name) < ClusterLayout.getMemberIndex(getSeatHolder(group, name))
+    return ClusterLayout.getMemberIndex(name)
+            < ClusterLayout.getMemberIndex(getSeatHolder(group, name))
         && group.view().containsName(name)
         && group
             .view()
@@ -69,7 +70,8 @@ final class RetirementRules {
   }
 
   /** Another controller seats a spare as soon as it boots, if the member in its seat is dead. */
-  private boolean isUnlikelyToGetSeat(GroupSurvey group, MemberName name, Inventory.Machine machine) {
+  private boolean isUnlikelyToGetSeat(
+      GroupSurvey group, MemberName name, Inventory.Machine machine) {
     return machine.equals(previousAssignments.get(name))
         && (machine.isFenced() || group.isResponding(getSeatHolder(group, name)));
   }

@@ -1,12 +1,13 @@
 package io.rejoindb.controller.host;
 
 import static java.util.Objects.requireNonNull;
+
+import io.rejoindb.admin.AdminClient;
+import io.rejoindb.admin.AdminException;
+import io.rejoindb.admin.status.GroupView;
+import io.rejoindb.admin.status.Observation;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
-import io.rejoindb.admin.status.Observation;
-import io.rejoindb.admin.AdminException;
-import io.rejoindb.admin.AdminClient;
-import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.consensus.status.RequestResult;
 import io.rejoindb.controller.core.Controller;
 import io.rejoindb.controller.core.ControllerSettings;
@@ -81,7 +82,8 @@ public final class LiveSite implements Site {
   }
 
   private static void checkAccess(GroupView view) {
-    if (view.getResponders().stream().allMatch(responder -> responder.report().kind() == MemberKind.WITNESS)) {
+    if (view.getResponders().stream()
+        .allMatch(responder -> responder.report().kind() == MemberKind.WITNESS)) {
       for (Observation observation : view.observations()) {
         if (observation.isRejected()) {
           throw new AdminException(

@@ -1,6 +1,5 @@
 package io.rejoindb.controller.core;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.admin.FakeCluster;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rounds over scripted processes and inventories. Member {@code i} starts on machine {@code i}. */
 class ControllerRoundTest implements Site {
@@ -100,7 +100,8 @@ class ControllerRoundTest implements Site {
 
   @Test
   void machinesWithoutMembersDoNotHideAMassFailure() {
-    IntStream.range(7, 30).forEach(index -> setState(index, MachineState.UP));
+    IntStream.range(7, 30)
+        .forEach(index -> setState(index, index < 15 ? MachineState.DOWN : MachineState.UP));
     stopMachine(1);
     stopMachine(2);
     var controller = new Controller(this, new ControllerSettings(REPLACEMENT_DELAY, 16, 10, true));

@@ -43,7 +43,7 @@ class DefaultSecurityTest {
     assertThatThrownBy(
             () -> new Node(options, new Signals(), new EventLog(options.name(), _ -> {})).close())
         .isInstanceOf(ConfigException.class)
-.hasMessageContainingAll("enabled = true", "enabled = false");
+        .hasMessageContainingAll("enabled = true", "enabled = false");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.rejoindb.server.lifecycle;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.ClusterLayout;
@@ -9,6 +8,7 @@ import io.rejoindb.server.ServerOptions;
 import io.rejoindb.server.node.EventLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +28,12 @@ class NodeTest {
       throws IOException {
     ClusterLayout layout = new ClusterLayout("t", 1, 3, 0);
     Path configFile =
-        ConfigCreator.createCluster(directory, layout, ConfigCreator.assignLoopbackAddresses(layout, 7000), Map.of("tls.enabled", false)).getFile();
+        ConfigCreator.createCluster(
+                directory,
+                layout,
+                ConfigCreator.assignLoopbackAddresses(layout, 7000),
+                Map.of("tls.enabled", false))
+            .getFile();
     String[] commandLine =
         Stream.concat(
                 Stream.of("replica", "--config", configFile.toString(), "--name", "t-0-0"),
