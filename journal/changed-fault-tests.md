@@ -748,3 +748,7 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 
 - The mutant "a status precedes the death of a spare" removes both conditions for retiring a spare, because each alone now passes its scenario.
 - The script that showed [two stops together](bugs/roll-skips-pending-restart.md) has its own imitation of the earlier hook. `RestartJobTest` replaces it, and runs the generated one.
+
+## A stopped archiver
+
+The tests of `PointInTimeRestoreTest` that need a gap now also restart the leader, which otherwise keeps the log. Their assertions are unchanged.

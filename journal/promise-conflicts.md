@@ -26,7 +26,7 @@ A review of build ad7e6fde listed the places where one page promised more than a
 | Only expiry depends on wall clocks | Certificates expire too. Ignoring their validity would admit an expired one. Such a member counts as down, which the guarantees cover. |
 | The probe requires a spare voter | A group of three has none after any stop, so no member could ever be stopped. The probe and the command share `StopSafety`. |
 | A move needs space on all of the target's volumes | A stopped replica can start on any volume, so there is none to measure. On a small one it waits for space, and the others serve. |
-| Any second can be restored | Entries that no archiver copied before the log dropped them exist nowhere. Keeping them without a limit would let a stopped archiver fill every disk. Such a time is refused, so `PointInTimeRestoreTest.aTimeIsRestoredAfterWritesBeyondTheRetentionWithoutAnArchiver` is expected to fail. |
+| Any second can be restored | Entries that no archiver copied before the log dropped them exist nowhere. Keeping them without a limit would let a stopped archiver fill every disk. A leader [keeps them within a bound](bugs/stopped-archiver-leaves-gap.md), and a time beyond it is refused. |
 | The guarantees hold during an upgrade from 0.1.0 | A process of a released build cannot be changed. |
 
 A [second reading](changed-fault-tests.md#arguments) found that the rows on handovers, volumes and restores are partly choices, and that a stalled pipeline of redis-py can still pass a refusal.

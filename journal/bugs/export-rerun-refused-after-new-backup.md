@@ -6,6 +6,8 @@
 
 **Cause.** `RecordExport.exportPoint` infers the request from the replay limit, which is the same for a named backup.
 
-**Open.** No fix has been tried yet. The command could pass the requested kind of point.
+**Fix.** The kind of request no longer matters. An unfinished export of the same selection is continued if it has the same state, and otherwise begins again.
 
-**Test.** `RecordExportTest.interruptedExportOfTheLatestPointContinuesWithALaterBackup` is expected to fail.
+**Cost.** A run with another `--time` replaces an unfinished export's files, instead of being refused.
+
+**Test.** `RecordExportTest.interruptedExportOfTheLatestPointContinuesWithALaterBackup`.

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how far the log is compacted. Thread-safe. */
 final class LogRetention {
   private static final String CORE_PIN = "core";
+  private static final String ARCHIVE_PIN = "archive";
 
   private static final int SHRINK_DIVISOR = 100;
 
@@ -19,22 +21,33 @@ final class LogRetention {
   private final StorageOptions options;
   private final Map<String, LogIndex> pinnedIndexes = new ConcurrentHashMap<>();
 
+  private volatile Supplier<@Nullable LogIndex> archivePin = () -> null;
+
   LogRetention(StorageOptions options) {
     this.options = options;
   }
 
   /** Sets or, with null, lifts the core's pin. */
   void setRequestedIndex(@Nullable LogIndex firstIndex) {
+    setPin(CORE_PIN, firstIndex);
+  }
+
+  private void setPin(String holder, @Nullable LogIndex firstIndex) {
     if (firstIndex == null) {
-      unpin(CORE_PIN);
+      unpin(holder);
     } else {
-      pin(CORE_PIN, firstIndex);
+      pin(holder, firstIndex);
     }
   }
 
   /** Keeps the entries from {@code firstIndex} on, up to the pinned bound. */
   void pin(String holder, LogIndex firstIndex) {
     pinnedIndexes.put(holder, firstIndex);
+  }
+
+  /** Keeps the entries from the index that {@code pin} returns at each compaction, if any. */
+  void setArchivePin(Supplier<@Nullable LogIndex> pin) {
+    archivePin = pin;
   }
 
   void unpin(String holder) {
@@ -45,6 +58,7 @@ final class LogRetention {
   void compact(Log log, StateStore store, long availableBytes) throws IOException {
     LogIndex flushedIndex = store.getFlushedIndex();
     long retainedBytes = updateRetainedBytes(store.getSizeBytes());
+    setPin(ARCHIVE_PIN, archivePin.get());
     LogIndex unpinnedIndex = flushedIndex;
     for (LogIndex pinned : pinnedIndexes.values()) {
       unpinnedIndex = unpinnedIndex.min(pinned.equals(LogIndex.ZERO) ? pinned : pinned.previous());

@@ -10,7 +10,8 @@ import io.rejoindb.storage.log.LogOptions;
  *
  * @param minRetainedBytes the log that is kept even beside a small store
  * @param maxRetainedBytes the log that is kept beside a large store
- * @param maxPinnedBytes the most log that is kept for a peer that is catching up
+ * @param maxPinnedBytes the most log that is kept for a peer that is catching up, or for a stopped
+ *     archiver
  * @param maxUnflushedBytes the log after the store's flushed index at which a flush is requested.
  *     It bounds what a restart reads and replays.
  * @param imageChunkBytes the unit of an image transfer

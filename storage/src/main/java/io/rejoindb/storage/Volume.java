@@ -21,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -189,6 +190,11 @@ public final class Volume implements ImageProvider, Closeable {
   /** Asks compaction to keep the entries from {@code firstIndex} on; null lifts the request. */
   public void retainLog(@Nullable LogIndex firstIndex) {
     retention.setRequestedIndex(firstIndex);
+  }
+
+  /** Like {@link #retainLog}, for the index that {@code pin} returns at each compaction. */
+  public void retainUnarchivedLog(Supplier<@Nullable LogIndex> pin) {
+    retention.setArchivePin(pin);
   }
 
   /** Returns whether the spare that {@link #runMaintenance} prepares is used up, or must grow. */

@@ -294,19 +294,32 @@ class PointInTimeRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log does not keep its entries for a stopped archiver",
-      withExceptions = AssertionError.class)
   void aTimeIsRestoredAfterWritesBeyondTheRetentionWithoutAnArchiver() throws Exception {
-    Cli.Result result = restorePrefix(exceedRetentionWithoutArchiver());
+    Cli.Result result = restorePrefix(exceedRetentionWithoutArchiver(false));
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the archiver's last leader keeps the log for it, and only while it leads",
+      withExceptions = AssertionError.class)
+  void aTimeIsRestoredIfTheLeaderAlsoRestartsWithoutAnArchiver() throws Exception {
+    Cli.Result result = restorePrefix(exceedRetentionWithoutArchiver(true));
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
   }
 
   /** Returns a time between the archiver's kill and the writes, and restarts the archiver. */
-  private Instant exceedRetentionWithoutArchiver() throws Exception {
+  private Instant exceedRetentionWithoutArchiver(boolean restartsLeader) throws Exception {
     startArchiver();
     archiver.getProcess().destroyForcibly().waitFor();
+    if (restartsLeader) {
+      MemberName leader = cluster.waitForLeader(GROUP);
+      cluster.getProcess(leader).stop();
+      cluster.start(leader);
+      cluster.waitUntilHealthy();
+    }
     Instant gapTime = Instant.now();
     client.execute(Commands.set("{b}order:1", "1"));
     for (int count = 0; count < 130; count++) {
@@ -318,7 +331,7 @@ class PointInTimeRestoreTest {
 
   @Test
   void archiveContinuesFromANewBackupAfterTheLogIsGoneAndAGroupIsAdded() throws Exception {
-    Instant gapTime = exceedRetentionWithoutArchiver();
+    Instant gapTime = exceedRetentionWithoutArchiver(true);
     archiver.waitForOutput("Group 0: GAP");
     CheckedConsumer consumer = new CheckedConsumer(client, ChangeFeed.Start.NOW);
     cluster.addGroups(3);

@@ -48,10 +48,9 @@ public record RecordExport(
    */
   public Set<String> exportCluster(AdminClient admin) throws IOException {
     String source = "cluster " + admin.getConfig().getClusterId();
-    try (LocalDisk _ = beginExport(source)) {
+    try (LocalDisk _ = beginExport(source, /* isSameState= */ false)) {
       Path snapshot = Files.createDirectories(directory.resolve(SNAPSHOT_DIRECTORY));
       Directories.deleteTree(directory.resolve(WORK_DIRECTORY));
-      deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
       String backupName = ClusterBackup.createBackup(admin, snapshot, options).name();
       deleteMatches(snapshot, file -> !file.equals(backupName));
       try (BackupSource backups = BackupSource.open(snapshot)) {
@@ -63,34 +62,56 @@ public record RecordExport(
   /** Exports an earlier state, and returns the names of the files. */
   public Set<String> exportPoint(RestorePoint requestedPoint) throws IOException {
     RestorePoint point = selection.alignPoint(requestedPoint);
-    // The archive may have grown since an interrupted run, whose files are then outdated.
-    boolean isLatest =
-        point.limit() instanceof ReplayLimit.Ends && !point.limit().equals(ReplayLimit.NONE);
     String source =
-        isLatest
-            ? "the archive of cluster " + point.manifest().clusterId()
-            : "%s, started at %s".formatted(point.describeState(), point.manifest().startedAt());
-    try (LocalDisk _ = beginExport(source)) {
-      if (isLatest) {
-        deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
-      }
+        "%s, started at %s".formatted(point.describeState(), point.manifest().startedAt());
+    // The archive may have grown since an interrupted run, whose files are then outdated.
+    boolean mayHaveGrown =
+        point.limit() instanceof ReplayLimit.Ends && !point.limit().equals(ReplayLimit.NONE);
+    try (LocalDisk _ = beginExport(source, !mayHaveGrown)) {
       options.progress().accept("Exporting " + point.describeState());
       return writeFiles(source, point);
     }
   }
 
-  /** Returns the lock of the directory, which must be empty or hold the same export unfinished. */
-  private LocalDisk beginExport(String source) throws IOException {
+  /**
+   * Returns the lock of the directory, which must be empty or hold an unfinished export of the same
+   * selection.
+   *
+   * @param isSameState whether an earlier run's files are still valid if it had the same source
+   */
+  private LocalDisk beginExport(String source, boolean isSameState) throws IOException {
     PrivateFiles.restrictUmask();
     ExportManifest manifest = new ExportManifest(ExportManifest.FORMAT, source, selection, null);
     if (Directories.isEmpty(Files.createDirectories(directory))) {
       manifest.write(directory);
-    } else if (Files.notExists(directory.resolve(ExportManifest.FILE_NAME))
-        || !ExportManifest.read(directory).equals(manifest)) {
+    }
+    var _ = readUnfinishedManifest(); // A refused directory gets no lock file.
+    LocalDisk lock = LocalDisk.lock(directory);
+    try {
+      // Another run may have changed it before the lock.
+      if (!readUnfinishedManifest().equals(manifest) || !isSameState) {
+        deleteMatches(directory, file -> GROUP_FILE_NAME.matcher(file).matches());
+        TextFiles.syncDirectory(directory);
+        manifest.write(directory);
+      }
+      return lock;
+    } catch (IOException | RuntimeException failure) {
+      try (lock) {
+        throw failure;
+      }
+    }
+  }
+
+  private ExportManifest readUnfinishedManifest() {
+    ExportManifest found =
+        Files.exists(directory.resolve(ExportManifest.FILE_NAME))
+            ? ExportManifest.read(directory)
+            : null;
+    if (found == null || found.checksums() != null || !found.selection().equals(selection)) {
       throw new ConfigException(
           directory + " is neither empty nor an unfinished export with the same options");
     }
-    return LocalDisk.lock(directory);
+    return found;
   }
 
   private static void deleteMatches(Path parent, Predicate<String> nameFilter) throws IOException {

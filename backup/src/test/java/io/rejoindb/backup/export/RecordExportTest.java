@@ -14,16 +14,12 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordExportTest {
   @TempDir Path backups;
   @TempDir Path target;
 
   @Test
-  @ExpectedToFail(
-      value = "Without an archive, the latest point counts as a named backup",
-      withExceptions = AssertionError.class)
   void interruptedExportOfTheLatestPointContinuesWithALaterBackup() throws IOException {
     try (ArchivedCluster cluster =
         new ArchivedCluster(backups, new ClusterLayout("orders", 1, 3, 0))) {

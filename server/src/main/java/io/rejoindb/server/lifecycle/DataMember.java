@@ -90,6 +90,7 @@ final class DataMember implements Member {
   private final Frontend frontend;
   private final ForwardingLinks forwardingLinks;
   private final MoveHost moveHost;
+  private final LogServer logServer;
   private final SpaceGuard spaceGuard;
   private final ImageUploads imageUploads = new ImageUploads();
 
@@ -151,7 +152,8 @@ final class DataMember implements Member {
             timeout ->
                 ReplicaEngines.createFactory(
                     node.getConfig(), node.getAddressBook(), node.getSecurity(), timeout));
-    node.getConnector().accept(Purpose.LOG, new LogServer(node, group)::acceptChannel);
+    logServer = new LogServer(node, group);
+    node.getConnector().accept(Purpose.LOG, logServer::acceptChannel);
     node.getConnector().accept(Purpose.IMAGE_UPLOAD, imageUploads::acceptChannel);
     moveHost =
         new MoveHost(
@@ -241,6 +243,7 @@ final class DataMember implements Member {
     if (volume.getCorruptionFoundAtOpen() != null) {
       node.logEvent(LifecycleEvent.VOLUME_CORRUPT, volume.getCorruptionFoundAtOpen());
     }
+    volume.retainUnarchivedLog(logServer::findFirstUnarchivedIndex);
     DurableState state = volume.getState();
     LogSummary log = volume.getLogSummary();
     node.logEvent(LifecycleEvent.GENERATION_OPENED, describeVolume(state, log));

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.port.ServingSession;
 import io.rejoindb.records.keyspace.Timeline;
 import io.rejoindb.server.node.NodeHandle;
@@ -25,13 +26,31 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves a leader's committed entries to archivers, with a thread for each connection. */
-public record LogServer(NodeHandle node, GroupId group) implements ArchiveResponder.Host {
+public final class LogServer implements ArchiveResponder.Host {
   private static final Logger LOG = LoggerFactory.getLogger(LogServer.class);
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   /** The next request follows the transfer of a reply, which may be this slow. */
   private static final int MIN_BYTES_PER_SECOND = 16 << 10;
+
+  /** The archiver needs the entries from {@code nextIndex} on, as it told {@code session}. */
+  private record ArchivePosition(ServingSession session, LogIndex nextIndex) {}
+
+  private final NodeHandle node;
+  private final GroupId group;
+  private volatile @Nullable ArchivePosition archivePosition;
+
+  public LogServer(NodeHandle node, GroupId group) {
+    this.node = node;
+    this.group = group;
+  }
+
+  /** Returns null after a change of leader, since the archiver may have advanced at another. */
+  public @Nullable LogIndex findFirstUnarchivedIndex() {
+    ArchivePosition position = archivePosition;
+    return position != null && position.session.equals(findSession()) ? position.nextIndex : null;
+  }
 
   public void acceptChannel(Channel channel) {
     FrameConnection connection = FrameConnection.attach(channel);
@@ -57,9 +76,14 @@ public record LogServer(NodeHandle node, GroupId group) implements ArchiveRespon
   }
 
   private ArchiveReply computeReply(ArchiveRequest request, long maxBytes) {
-    CompletableFuture<ArchiveReply> reply = new CompletableFuture<>();
-    ArchiveResponder.computeReply(this, request, maxBytes, reply::complete);
-    return reply.join();
+    ServingSession session = findSession();
+    CompletableFuture<ArchiveReply> pendingReply = new CompletableFuture<>();
+    ArchiveResponder.computeReply(this, request, maxBytes, pendingReply::complete);
+    ArchiveReply reply = pendingReply.join();
+    if (session != null && reply.failure() == null) {
+      archivePosition = new ArchivePosition(session, request.after().index().next());
+    }
+    return reply;
   }
 
   @Override
