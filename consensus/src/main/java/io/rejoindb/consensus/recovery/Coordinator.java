@@ -270,14 +270,14 @@ public final class Coordinator {
                   ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
                   name,
                   "a witness stood in for its report"));
-    }
-    evidence
+ evidence
         .listMembersWithUnseenVolume()
         .forEach(name ->
             events.emitEvent(
                 ReplicaEvent.Kind.RECOVERY_SKIPPED_VOLUME,
                 name,
                 "a witness showed that its own volume has no later write"));
+}
     evidence
         .listMembers(evidence::isDeclaredLost)
         .forEach(name ->

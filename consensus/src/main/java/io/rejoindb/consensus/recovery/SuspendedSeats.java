@@ -1,5 +1,7 @@
 package io.rejoindb.consensus.recovery;
 
+import io.rejoindb.consensus.model.MemberName;
+import java.util.List;
 import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
@@ -13,49 +15,54 @@ import java.util.stream.Stream;
  * voter. journal/suspended-seats.md has the argument.
  */
 final class SuspendedSeats {
+  /** A takeover lacks only one voter, so it includes one of any two. */
+  private static final int MIN_RUNNING_VOTER_COUNT = 2;
+
   private SuspendedSeats() {}
 
   /**
    * Returns whether the recovery may go without the suspended members. A process cannot be cloned,
-   * so any two such recoveries share one, which must store the membership of each.
+   * so such a recovery shares one with every takeover, and that process excludes one of the two.
    */
   static boolean areOptional(Evidence evidence) {
     Membership membership = evidence.getMembership();
     return Quorum.needsEveryVoter(membership)
-        && 2 * countRunningVoters(evidence) > Quorum.getDataMajority(membership);
+        && membership.countSeats(seat -> isRunningVoter(evidence, seat)) >= MIN_RUNNING_VOTER_COUNT;
   }
 
   /**
-   * Returns whether suspended members that have returned may take over from the silent voters. With
-   * the running voters they are a majority of the data seats, so a recovery from clones would have
-   * changed the log or the generation of one of them.
+   * Returns whether suspended members that have returned may take over from a voter that is silent
+   * or runs on another volume. With the running data voters they are a majority of the data seats,
+   * so a recovery from clones would have changed the log or the generation of one of them.
    */
   static boolean canReplaceSilentVoters(Evidence evidence) {
     Membership membership = evidence.getMembership();
     int returnedCount =
         membership.countSeats(seat -> seat.suspended() && hasUnchangedGeneration(evidence, seat));
+    List<MemberName> unseen = evidence.listMembersWithUnseenVolume();
+    List<Seat> failedVoters =
+        membership.seats().stream().filter(seat -> seat.isVoter() && !isRunningVoter(evidence, seat)).toList();
     return returnedCount > 0
-        && membership.countSeats(seat -> seat.isVoter() && !evidence.isHeard(seat)) > 0
+        && failedVoters.size() == 1
+        && failedVoters.stream().anyMatch(seat -> !evidence.isHeard(seat) || unseen.contains(seat.name()))
         && areOptional(evidence)
-        && countRunningVoters(evidence) + returnedCount >= Quorum.getDataMajority(membership)
         && isMembershipCommitted(evidence)
         // A silent leader's log may have made such a learner absent.
         && membership.countSeats(seat -> seat.role() == Role.LEARNER && !seat.suspended()) == 0;
   }
 
-  /** Returns how many data voters are held by an admitted process that opened their generation. */
-  private static int countRunningVoters(Evidence evidence) {
-    return evidence
-        .getMembership()
-        .countSeats(seat -> {
-          PeerTable.PeerReport reporter = evidence.findReporter(seat);
-          AdmissionRecord admission = reporter == null ? null : reporter.report().admission();
-          return seat.isVoter()
-              && !seat.isWitness()
-              && !seat.vacant()
-              && admission != null
-              && seat.isListedIn(admission.openedGenerations());
-        });
+  /**
+   * Returns whether an admitted process that opened the generation of a voter's {@code seat} holds
+   * it. A witness need not store a recovery's membership, so it counts only until it has promised.
+   */
+  private static boolean isRunningVoter(Evidence evidence, Seat seat) {
+    PeerTable.PeerReport reporter = evidence.findReporter(seat);
+    AdmissionRecord admission = reporter == null ? null : reporter.report().admission();
+    return seat.isVoter()
+        && !seat.vacant()
+        && admission != null
+        && seat.isListedIn(admission.openedGenerations())
+        && (!seat.isWitness() || hasUnchangedGeneration(evidence, seat));
   }
 
   private static boolean hasUnchangedGeneration(Evidence evidence, Seat seat) {

@@ -198,6 +198,9 @@ public enum Scenario {
       5, 0, Timing.DEFAULT, SuspensionScenarios::cloneVotersBesideTakeover),
   TAKE_OVER_AFTER_RECOVERY_OF_CLONES(
       5, 0, Timing.DEFAULT, SuspensionScenarios::takeOverAfterRecoveryOfClones),
+  RETURN_BESIDE_EMPTY_VOTER(5, 1, Timing.DEFAULT, SuspensionScenarios::replaceEmptyVoter),
+  RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER(5, 1, Timing.DEFAULT, SuspensionScenarios::recoverClonesWithWitnessOfTakeover),
+  TAKE_OVER_WITHOUT_VOTER_AND_WITNESS(5, 1, Timing.DEFAULT, SuspensionScenarios::takeOverWithoutVoterAndWitness),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The value of {@code recovery.trust_witness}. */

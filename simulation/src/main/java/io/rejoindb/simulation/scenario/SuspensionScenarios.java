@@ -74,6 +74,45 @@ final class SuspensionScenarios {
     writeOnEverySide(script);
   }
 
+  /** C starts on an empty volume just before D and E return. */
+  static void replaceEmptyVoter(Script script) {
+    suspendDAndE(script);
+    script.cutPower("C");
+    script.startEmpty("C");
+    script.settle();
+    script.heal();
+    script.requireWrite();
+  }
+
+  /** W promises to a takeover, stores nothing of it, and then meets C and clones of A and B. */
+  static void recoverClonesWithWitnessOfTakeover(Script script) {
+    suspendDAndE(script);
+    List<ReplicaProcess> side = script.listProcesses("ABDE");
+    var clones = script.copyVolumes("AB");
+    script.heal();
+    script.dropMessages((sender, recipient, message) ->
+        sender.name().value().equals("C")
+            || recipient.name().value().equals("C")
+ || (message instanceof Message.WitnessUpdate update && update.position() != null));
+    script.requireWrite();
+script.dropMessagesAcross(side);
+    script.requireWrite();
+    script.startOn(clones);
+    writeOnEverySide(script);
+  }
+
+  /** Clones of A and B recover with C and W. The originals must not go on with D and E. */
+  static void takeOverWithoutVoterAndWitness(Script script) {
+    suspendDAndE(script);
+    List<ReplicaProcess> side = script.listProcesses("ABDE");
+    var clones = script.copyVolumes("AB");
+    script.heal();
+    script.dropMessagesAcross(side);
+    script.startOn(clones);
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    writeOnEverySide(script);
+  }
+
   private static void writeOnEverySide(Script script) {
     for (int i = 0; i < 10; i++) {
       script.getGroup().environment().loop().runFor(SECOND);

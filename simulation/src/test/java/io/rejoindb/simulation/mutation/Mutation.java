@@ -249,8 +249,13 @@ enum Mutation {
       Scenario.CLONE_VOTERS_BESIDE_TAKEOVER,
       new Patch(
           "SuspendedSeats",
-          "2 * countRunningVoters(evidence) > Quorum.getDataMajority(membership)",
-          "true")),
+          "MIN_RUNNING_VOTER_COUNT = 2", "MIN_RUNNING_VOTER_COUNT = 0")),
+  PREPARED_WITNESS_COUNTS_AS_RUNNING(
+      Scenario.RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER,
+      new Patch("SuspendedSeats", "!seat.isWitness() || hasUnchangedGeneration(evidence, seat)", "true")),
+  TAKEOVER_LACKS_TWO_VOTERS(
+      Scenario.TAKE_OVER_WITHOUT_VOTER_AND_WITNESS,
+      new Patch("SuspendedSeats", "failedVoters.size() == 1", "true")),
   PREPARED_MEMBER_REPLACES_VOTER(
       Scenario.TAKE_OVER_AFTER_RECOVERY_OF_CLONES,
       new Patch("SuspendedSeats", "seat.isHeldBy(reporter.report().generation())", "true")),

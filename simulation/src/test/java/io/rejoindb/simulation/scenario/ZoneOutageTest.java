@@ -45,6 +45,19 @@ class ZoneOutageTest {
     script.requireConvergence();
   }
 
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"AB", "BC", "AW", "BW"})
+  void twoVotersRestartTogetherBesideSuspendedMembers(String names) {
+    script.createGroup("A");
+    script.activateLatestFormat();
+    script.partition("DE");
+    environment.loop().runFor(5 * SECOND);
+
+    restartAndWrite(names);
+
+    script.requireConvergence();
+  }
+
   @Test
   @ExpectedToFail(
       value = "Clones would serve beside originals that use the suspended members",
