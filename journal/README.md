@@ -12,6 +12,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [observer-rounds](observer-rounds.md): Why counting the seats of the latest answered log keeps retired names out of a quorum
 - [zone-loss-during-restart](zone-loss-during-restart.md): Why a planned stop waits after a zone has failed, and an unsafe shortcut
 - [suspended-seats](suspended-seats.md): A state between learner and absent, which survives both a restart and a failure of a third member
+- [witness-removal](witness-removal.md): How three data voters go on without their witness
 - [witness-availability](witness-availability.md): What a witness gains in a year of faults
 - [witness-cost](witness-cost.md): What a witness costs in CPU time and latency
 - [agreed-time](agreed-time.md): Expiry by the time of a majority

@@ -752,3 +752,11 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 ## A stopped archiver
 
 The tests of `PointInTimeRestoreTest` that need a gap now also restart the leader, which otherwise keeps the log. Their assertions are unchanged.
+
+## Returning machines, and hung reads
+
+- The controller's mutant "a replacement keeps its name" passed `RETURN_REPLACED_MACHINE_ERASED` once [former addresses](bugs/returning-machine-evicts-replacement.md) protected the replacement. It now runs in `RETURN_ERASED_MACHINE_AFTER_TWO_REPLACEMENTS`, with the same invariant. The earlier scenario is unchanged.
+- `SilentMemberTest.leaderWithAHungDiskHandsOverUnderReads` was an expected failure whose reads never touched the store. It now blocks one, also while writes work, and allows 6 s instead of 30.
+- For the same reason, the mutant of `departedReports` now runs in `RETURN_DURING_PARTITION_WITH_OUTDATED_ADDRESS`, where only the join position protects the replacement.
+- `MembershipMovesOneStep` now allows a recovery to make a removable witness absent beside a bare majority of voters, which is [the new rule](witness-removal.md).
+- The mutant `CLONES_SKIP_SUSPENDED_MEMBERS` patches the new form of the same condition.

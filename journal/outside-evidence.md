@@ -74,7 +74,7 @@ The rest is probably older: with a member and a witness down, two waits of 3 s o
 
 Still open: a group with three data members and its witness stalls while the witness restarts. Demoting the witness takes four data voters. A step that the witness itself acknowledges would avoid that.
 Going from voter to absent in one entry is unsafe: a later leader that has the entry could commit on three members while the witness still vouches for the membership before it.
-It would take a new role, a witness that votes but vouches for nothing, in the log, on the wire and in the recovery's rules. The witness could then not return before a fourth data voter. That is not built, and `ZoneOutageTest` has the expected failure.
+It would take a new role, a witness that votes but vouches for nothing, in the log, on the wire and in the recovery's rules. A recovery [now does it](witness-removal.md) without one, after the witness delay.
 
 `ZoneOutageRollTest` pauses one zone of two groups, and then restarts every other process in turn under checked load. One run each, on four cores of a busy machine, with no failed request and no violation:
 

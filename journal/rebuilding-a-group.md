@@ -90,7 +90,6 @@ Neither changes a quorum, a vote or a recovery, and a wrong join position can on
 
 **Cost.** If a replacement's machine dies silently, and the scheduler starts the old volume at another address, that waits until the seat is `ABSENT`: 5 minutes while the group has a spare voter, and 3 s otherwise.
 
-**What no rule can tell** from a new process beside a zombie: a machine that returns erased, and one whose replacement started on a copy of its volume. A replacement that is cut off until it is `ABSENT` looks dead.
-The controller therefore still chooses new names, and its mutant now needs `RETURN_REPLACED_MACHINE_ERASED`. `ControllerSimulationTest` has an expected failure for the erased machine.
+A machine that returns erased, or whose replacement started on a copy of its volume, shows only [by its address](bugs/returning-machine-evicts-replacement.md). That has limits, so the controller still chooses new names.
 
 `ReturningMachineScenarios` has six scenarios, and `MutationTest` five mutants. `RejoinTest` boots the old replica and the old witness on real processes.

@@ -219,7 +219,7 @@ Commit fd68d364 reverted the mark, and since 49fb2b46 a member that is shutting 
 **Six more power losses on d2aa9a02, which has both, lost nothing either:** two in a roll, and one each after a clean stop, in the start after that, in a start after a clean stop, and after a start on copies of all volumes.
 They had 637,000 acknowledged writes among 5.1 million checked operations, the same read-back, and no corrupt or refused volume. All 227 control files were empty. Every group had a leader within 0.7 s
 of the last start, and wrote within 3.6 s. 87,965 requests failed; two of the losses took over 5 s to complete. In its three stops of all processes, no stopping member started a copy, against 44 of the earlier 76.
-**21 copies remain,** by members whose own signal had not yet arrived.
+**21 copies remain,** by members whose own signal had not yet arrived. Such a member now copies [only the entries that it lacks](../docs/protocol.md#rule-4-recovery-without-a-proven-quorum); these runs were not repeated.
 
 ### Latency beside 6c1150a0
 

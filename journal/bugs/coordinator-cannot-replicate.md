@@ -19,7 +19,8 @@ A partition stalls only the connections that are open, so it does not trigger th
 The first runs recovered late or not at all. The loopback device passed unsegmented packets to the filter, which dropped them whatever the segment size; `gso_max_segs 1` corrected the test for both builds.
 
 **Open.** `status` [names the coordinator](../process-faults.md), but the outage remains if no entry arrives at any size.
-In the simulator, a coordinator whose heartbeats still arrive leads without a commit, for the 40 s that were observed. Its recovery does not repeat, so it has no `REPEATED_RECOVERY` fault.
+In the simulator, a coordinator whose heartbeats still arrive leads without a commit, for the 40 s that were observed. Its recovery does not repeat, but `status` names a leader without a commit, and gives the same advice (`GroupAnalysisTest.namesALeaderThatHasNotCommitted`).
+Sending the entries inside reports would add nothing to small segments: both use one TCP connection, so a path that delivers reports of some size delivers entries in segments of that size.
 
 **No safe remedy exists for that.** Take a second run in which the last entry was acknowledged on this member and two others, whose volumes were then rolled back. It is within the fault bound, and every process has the same bytes and receives the same messages.
 There the entry must survive, and only this member has it. So no recovery may end before its bytes have left the member, or an operator has stopped the member and declared it lost.

@@ -6,6 +6,9 @@
 
 **Cause.** Only writes to the volume are timed. A request waits for its rows before it reaches the log.
 
-**Open.** No fix has been tried yet. The volume could count as stalled once a read of the store exceeds `timing.storage_timeout`. A periodic empty entry would reveal only a disk whose writes hang too.
+**Fix.** `ReadWatchdog` counts each thread's calls into RocksDB, and the core samples the counters in its tick. One call that is pending for twice the storage timeout makes the volume stalled, so the leader hands over and `status` reports it.
+Timing whole requests would mistake a long query for a hung disk, so unbounded scans over tombstones are not timed either. A periodic empty entry would reveal only a disk whose writes hang too.
 
-**Test.** `SilentMemberTest.leaderWithAHungDiskHandsOverUnderReads` is expected to fail. Its group has no request path, so a fix that times the reads needs a test with one.
+**Cost.** A thread-local lookup and two stores for each read that misses the row cache, and for each scanned row. Not measured.
+
+**Tests.** `ReadWatchdogTest`, and `SilentMemberTest.leaderWithAHungDiskHandsOverUnderReads`, which now blocks a read of the store.

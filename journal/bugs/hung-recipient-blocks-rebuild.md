@@ -6,6 +6,9 @@
 
 **Cause.** `GroupRebuild` prefers the member that has a history, and does not know the lost members. The storage timeout does not cover the writes of a copy.
 
-**Open.** No fix has been tried yet. Lost and stalled members could be excluded, and each write of a copy timed.
+**Fix.** During a copy, the core saves its unchanged state once per storage timeout, so a hung volume becomes stalled, and is then no recipient. Members that `--lost-member` names come last.
+Timing the copy's own steps would have included the waits for its source.
 
-**Test.** `GroupRebuildTest.doesNotAskALostMemberForTheBaseLog` is expected to fail. The missing report of the stall has no test.
+**Cost.** One small sync every 2 s during a copy.
+
+**Tests.** `GroupRebuildTest.doesNotAskALostMemberForTheBaseLog` and `SilentMemberTest.memberReportsADiskThatHangsDuringACopy`.

@@ -6,6 +6,8 @@
 
 **Cause.** `ImageDownloader` checks its resume deadline only between attempts, and each attempt waits 20 s for a checkpoint.
 
-**Open.** No fix has been tried yet. The deadline could also bound each attempt's wait.
+**Fix.** A repeated attempt waits for the checkpoint only until that deadline.
 
-**Test.** None. The timeouts are constants in real time, so a test would depend on the load of its machine.
+**Cost.** A source whose checkpoint is slow can be given up late in the 30 s, which restarts the copy.
+
+**Test.** `RemoteImageTest.waitsForACheckpointOnlyAsLongAsRequested`. The deadline itself is in real time, and has none.

@@ -6,6 +6,9 @@
 
 **Cause.** Only the leader and the source retain the log for the receiver. The other followers compact theirs.
 
-**Open.** No fix has been tried yet. The leader could send its retained index to the followers.
+**Fix.** Every follower retains the log for a peer whose reported position precedes its own log, until that peer has caught up (`FollowerRetention`). No message changes.
+The first version retained the log for every peer's last report, which is up to 0.9 s old, and so delayed all compactions.
 
-**Test.** `LeaderChangeDuringCopyTest.memberCopiesOneSnapshotDespiteALeaderChange` is expected to fail.
+**Cost.** During a copy, every member keeps the log that only the leader and the source kept, within the same bounds.
+
+**Test.** `LeaderChangeDuringCopyTest.memberCopiesOneSnapshotDespiteALeaderChange`.

@@ -10,6 +10,6 @@
 
 A second test hung the third member's disk instead. Its process kept answering, and `StalledQuorum` counted the suspended members as learners that the leader could promote, so it never stepped down for the takeover. It no longer counts them.
 
-**Cost.** A seat state of format 7, and one or two more membership entries. The takeover waits for the witness delay. Two voters that restart at the same moment beside suspended members wait for those. Groups of three cannot have both properties, and keep the old rule.
+**Cost.** A seat state of format 7, and one or two more membership entries. The takeover waits for the witness delay. If fewer than two voters keep running beside suspended members, the recovery waits for those. Groups of three cannot have both properties, and keep the old rule.
 
 **Tests.** The scenarios `RETURN_AFTER_FOLLOWER_FAILS`, `RETURN_AFTER_LEADER_FAILS`, `RETURN_AFTER_WITNESS_FAILS`, `RETURN_AFTER_DISK_HANGS` and `RESTART_BESIDE_SUSPENDED_MEMBERS`; the mutants `CLONES_SKIP_SUSPENDED_MEMBERS` and `PREPARED_MEMBER_REPLACES_VOTER`; the fault `SILENCE_MINORITY_AND_FAIL_ANOTHER`. `ZoneOutageTest` has expected failures for the group of three and the simultaneous restart.

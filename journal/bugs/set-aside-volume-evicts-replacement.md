@@ -6,6 +6,8 @@
 
 **Cause.** After it has set its data aside, a volume adopts the history again. `MessageRouter.adoptHistory` then gives it a new join position, so it counts as the younger volume.
 
-**Open.** No fix has been tried yet. A volume that has had a history could keep its join position, ordered by epoch first.
+**Fix.** A volume keeps its join position. An original volume, whose position is zero, gets the earliest nonzero one when it sets its data aside.
 
-**Test.** Both tests of `ReturningVolumeTest` are expected to fail.
+**Cost.** A volume that has set its data aside has a join position until it follows a leader of format 5 again, and release 0.2.0 cannot open it meanwhile.
+
+**Test.** The first two tests of `ReturningVolumeTest`.

@@ -6,6 +6,9 @@
 
 **Cause.** `ShutdownBarrier` counts a peer until it reports that it is leaving, so each counts the other while that is still in its own barrier.
 
-**Open.** No fix has been tried yet. A process could report the start of its barrier, and the order of the names decide which one passes.
+**Fix.** A process reports `STOPPING` before it probes, and no barrier counts such a peer. So of two that stop at once, at least one waits. A leader whose quorum needs a stopping voter makes silent members absent after the witness delay.
+Letting the order of the names decide was rejected: the earlier name would pass even if the later one had passed just before.
 
-**Test.** `SilentMemberTest.groupSurvivesSimultaneousPlannedStops` is expected to fail.
+**Cost.** A report flag of peer protocol 5. Beside a silent member, a stop of a whole group can take the barrier's 6 s.
+
+**Test.** `SilentMemberTest.groupSurvivesSimultaneousPlannedStops`.

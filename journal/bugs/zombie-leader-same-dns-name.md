@@ -23,7 +23,9 @@ whose IP address is a proxy's.
 A leader and a standby that had both lost their records then handed over to each other, and balancing could return the leadership to such a member. Each process now
 [reports its state](unreachable-member-can-lead.md), and only a member that is reachable takes over.
 
-**What remains.** The old process can be elected again until it is displaced, and then hands over within 2 s. The fake scheduler's random faults use no host names.
+Such a member also campaigns last and loses ties, so it is elected only if no other voter can win (`UnreachableLeaderTest.reachableMemberWinsTheElection`).
+
+**What remains.** A leader notices the change only with its next check. The fake scheduler's random faults use no host names.
 
 **Cost.** One lookup and one rejected handshake every 2 s in each process with a host name. New connections fail for up to those 2 s and a handover.
 

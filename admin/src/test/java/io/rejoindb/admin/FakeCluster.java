@@ -360,7 +360,7 @@ public final class FakeCluster implements ProcessGateway {
             : new MembershipEntry(process.getPosition(), process.membership),
         process.getPosition(),
         process.getPosition().index(),
-        leading,
+        leading && process.servesAsLeader,
         null,
         followers,
         process.obstacle,

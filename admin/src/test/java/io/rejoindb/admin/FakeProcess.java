@@ -56,6 +56,7 @@ public final class FakeProcess {
   public String detail = "";
   public List<GenerationId> generations = List.of(createGenerationId());
   public boolean proven;
+  public boolean servesAsLeader = true;
   public History history;
   public HistoryId planId;
   public MemberName heardLeader;

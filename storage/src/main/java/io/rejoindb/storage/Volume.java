@@ -165,6 +165,11 @@ public final class Volume implements ImageProvider, Closeable {
     shared.getStore().apply(entries);
   }
 
+  /** See {@link StateStore#measureBlockedReadNanos}. */
+  public long measureBlockedReadNanos() {
+    return shared.getStore().measureBlockedReadNanos();
+  }
+
   /** Returns whether the volume has a log, all of which precedes format 5. Does not block. */
   public boolean hasOnlyEarlierFormats() {
     return !root.getFormat().isAtLeast(GroupFormat.EARLIEST_WRITTEN)

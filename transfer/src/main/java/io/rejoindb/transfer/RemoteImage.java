@@ -10,6 +10,7 @@ import io.rejoindb.storage.image.ImageUnavailableException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,13 @@ public final class RemoteImage implements ImageSource {
   /** Waits for the connection, and then until the source has an image ready. */
   public static RemoteImage open(CompletableFuture<FrameConnection> connecting, boolean includeLog)
       throws ImageUnavailableException {
+    return open(connecting, includeLog, CHECKPOINT_TIMEOUT);
+  }
+
+  /** Like the other {@code open}, but gives the source at most {@code maxWait} for a checkpoint. */
+  public static RemoteImage open(
+      CompletableFuture<FrameConnection> connecting, boolean includeLog, Duration maxWait)
+      throws ImageUnavailableException {
     FrameConnection connection;
     try {
       connection = connecting.join();
@@ -49,7 +57,9 @@ public final class RemoteImage implements ImageSource {
     }
     try {
       connection.send(new ImageMessage.Open(includeLog), ImageMessage::write);
-      return new RemoteImage(connection, receive(connection, ImageMessage.Opened.class).manifest());
+      Duration timeout = Collections.min(List.of(maxWait, CHECKPOINT_TIMEOUT));
+      return new RemoteImage(
+          connection, receive(connection, ImageMessage.Opened.class, timeout).manifest());
     } catch (ImageUnavailableException failure) {
       connection.close();
       throw failure;
@@ -118,8 +128,11 @@ public final class RemoteImage implements ImageSource {
 
   private static <T> T receive(FrameConnection connection, Class<T> responseType)
       throws ImageUnavailableException {
-    Duration timeout =
-        responseType == ImageMessage.Opened.class ? CHECKPOINT_TIMEOUT : PREPARATION_TIMEOUT;
+    return receive(connection, responseType, PREPARATION_TIMEOUT);
+  }
+
+  private static <T> T receive(FrameConnection connection, Class<T> responseType, Duration timeout)
+      throws ImageUnavailableException {
     long startNanos = System.nanoTime();
     ImageMessage response;
     do {

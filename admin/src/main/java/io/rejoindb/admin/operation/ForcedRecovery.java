@@ -199,7 +199,7 @@ public final class ForcedRecovery {
         continue;
       }
       if (rebuild != null && bestHolder == null) {
-        poller.waitFor(rebuild.requestBaseLog(view));
+        poller.waitFor(rebuild.requestBaseLog(view, lostMembers));
         continue;
       }
       GroupView.Responder source = findBestLog(view);

@@ -15,6 +15,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The steps of {@code force-recover} that give a group without any log a base log. */
@@ -34,7 +35,7 @@ record GroupRebuild(AdminClient client, GroupId group, RebuildSource source) {
   }
 
   /** Asks one member for the base log, and returns what remains to be waited for. */
-  String requestBaseLog(GroupView view) {
+  String requestBaseLog(GroupView view, Set<MemberName> lostMembers) {
     List<GroupView.Responder> running =
         view.getResponders().stream()
             .filter(responder -> responder.report().kind() == MemberKind.DATA)
@@ -55,9 +56,11 @@ record GroupRebuild(AdminClient client, GroupId group, RebuildSource source) {
     // A member that an interrupted command has given a history would not count for another's.
     GroupView.Responder recipient =
         running.stream()
-            .filter(responder -> responder.report().history() != null)
-            .findFirst()
-            .orElse(running.getFirst());
+            .min(
+                Comparator.comparing(
+                        (GroupView.Responder responder) -> lostMembers.contains(responder.name()))
+                    .thenComparing(responder -> responder.report().history() == null))
+            .orElseThrow();
     boolean hasImage = source.getIndex().isAfter(LogIndex.ZERO);
     if (hasImage) {
       source.offerImage(

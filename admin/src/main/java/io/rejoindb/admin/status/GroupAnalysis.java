@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.util.Comparator;
@@ -42,6 +43,9 @@ public final class GroupAnalysis {
   /** Obstacles that normally end within seconds. */
   private static final Set<RecoveryObstacle.Kind> TRANSIENT_KINDS =
       Set.of(RecoveryObstacle.Kind.YIELDING, RecoveryObstacle.Kind.IN_PROGRESS);
+
+  private static final String REPLICATION_ADVICE =
+      "That member cannot replicate its log. Check its disk, and its links for lost large packets (MTU); or start it on its volume on another machine. Keep that volume, which may hold the latest write.";
 
   private static final String EMPTY_VOLUME_ADVICE =
       "Only if a volume is gone for good, start its member on an empty one.";
@@ -175,7 +179,7 @@ public final class GroupAnalysis {
     return explainFault(
         ProcessFault.Kind.REPEATED_RECOVERY,
         "Its recovery keeps failing: %s has coordinated %s.",
-        "That member cannot replicate its log. Check its disk, and its links for lost large packets (MTU); or start it on its volume on another machine. Keep that volume, which may hold the latest write.");
+        REPLICATION_ADVICE);
   }
 
   /** {@code reasonFormat} takes the name of a member that reports {@code kind}, and the detail. */
@@ -432,6 +436,18 @@ public final class GroupAnalysis {
   }
 
   private Explanation explainMissingObstacle() {
+    Optional<GroupView.Responder> uncommittedLeader =
+        responders.stream()
+            .filter(responder ->
+                responder.report().has(Report.Flag.LEADING)
+                    && responder.report().term().isAfter(responder.core().commitPosition().term()))
+            .findFirst();
+    if (uncommittedLeader.isPresent()) {
+      return new Explanation(
+          "Its new leader, %s, has not committed an entry yet."
+              .formatted(uncommittedLeader.get().name()),
+          "Run status again in a few seconds. If this persists: " + REPLICATION_ADVICE);
+    }
     if (responders.stream().anyMatch(responder -> responder.report().kind() == MemberKind.DATA)) {
       return new Explanation(
           responders.stream()

@@ -54,9 +54,6 @@ class GroupRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The choice of the recipient ignores the lost members",
-      withExceptions = AssertionError.class)
   void doesNotAskALostMemberForTheBaseLog() {
     first.history = History.createRebuildBase(1, new Random(1));
     first.snapshotCopy = new ProcessStatus.SnapshotCopy(new MemberName("backup"), 1, 2);

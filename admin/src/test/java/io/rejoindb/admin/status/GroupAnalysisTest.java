@@ -17,6 +17,7 @@ import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Role;
+import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -122,6 +123,18 @@ class GroupAnalysisTest {
 
     assertThat(cluster.client.getGroupStatus(GROUP).advice())
         .contains("rejoindb init", "--group 0 --accept-data-loss --from-backup DIRECTORY");
+  }
+
+  @Test
+  void namesALeaderThatHasNotCommitted() {
+    FakeProcess leader = cluster.getProcess("orders-0-0");
+    leader.term = new Term(2);
+    leader.servesAsLeader = false;
+
+    GroupStatus status = cluster.client.getGroupStatus(GROUP);
+
+    assertThat(status.reason()).contains("orders-0-0, has not committed");
+    assertThat(status.advice()).contains("cannot replicate its log");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.rejoindb.consensus.codec.ValueCodec.readPosition;
 import static io.rejoindb.consensus.codec.ValueCodec.writeName;
 import static io.rejoindb.consensus.codec.ValueCodec.writePosition;
 
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.Generation;
 import io.rejoindb.consensus.model.LogEntry;
@@ -76,6 +77,14 @@ public final class EntryCodec {
     out.writeEnum(seat.kind());
     out.writeEnum(seat.role());
     out.writeNullable(seat.generation(), ValueCodec::writeGeneration);
+    if (seat.removable()) {
+      out.writeEnum(Occupancy.REMOVABLE_PREFIX);
+    }
+    Address formerAddress = seat.formerAddress();
+    if (formerAddress != null) {
+      out.writeEnum(Occupancy.FORMER_ADDRESS_PREFIX);
+      ValueCodec.writeAddress(out, formerAddress);
+    }
     out.writeEnum(
         seat.suspended() ? Occupancy.SUSPENDED : seat.vacant() ? Occupancy.VACANT : Occupancy.HELD);
     out.writeNullable(seat.lastVoterGeneration(), ValueCodec::writeGenerationId);
@@ -88,6 +97,15 @@ public final class EntryCodec {
     Role role = in.readEnum(Role.values());
     Generation generation = in.readNullable(ValueCodec::readGeneration);
     Occupancy occupancy = in.readEnum(Occupancy.values());
+    boolean isRemovable = occupancy == Occupancy.REMOVABLE_PREFIX;
+    if (isRemovable) {
+      occupancy = in.readEnum(Occupancy.values());
+    }
+    Address formerAddress = null;
+    if (occupancy == Occupancy.FORMER_ADDRESS_PREFIX) {
+      formerAddress = ValueCodec.readAddress(in);
+      occupancy = in.readEnum(Occupancy.values());
+    }
     return new Seat(
         name,
         kind,
@@ -96,13 +114,19 @@ public final class EntryCodec {
         occupancy == Occupancy.VACANT,
         in.readNullable(ValueCodec::readGenerationId),
         in.readNullable(ValueCodec::readAddress),
-        occupancy == Occupancy.SUSPENDED);
+        occupancy == Occupancy.SUSPENDED,
+        formerAddress,
+        isRemovable);
   }
 
   /** Before group format 7, this byte was a boolean for a vacant seat. */
   private enum Occupancy {
     HELD,
     VACANT,
-    SUSPENDED
+    SUSPENDED,
+    /** The former address follows, and then the occupancy. */
+    FORMER_ADDRESS_PREFIX,
+    /** Precedes all others. */
+    REMOVABLE_PREFIX
   }
 }

@@ -125,7 +125,11 @@ public final class StateCodec {
     out.writeNullable(report.planId(), ValueCodec::writeHistoryId);
     out.writeNullable(report.leader(), ValueCodec::writeName);
     out.writeList(report.declarations(), StateCodec::writeDeclaration);
-    out.writeList(report.flags(), Encoder::writeEnum);
+    out.writeList(
+        report.flags().stream()
+            .filter(flag -> flag != Report.Flag.STOPPING || out.hasFieldsOf(PeerProtocol.V5))
+            .toList(),
+        Encoder::writeEnum);
     out.writeNullable(report.offer(), StateCodec::writeOffer);
     out.writeNullable(report.standby(), ValueCodec::writePeer);
     out.writeBoolean(report.forcing());

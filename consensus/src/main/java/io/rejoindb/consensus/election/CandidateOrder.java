@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.LeaderCounter;
@@ -62,7 +63,8 @@ public final class CandidateOrder {
                     && !other.report().has(Report.Flag.LEADING))
             .toList();
     Comparator<Peer> order =
-        Comparator.comparing((Peer peer) -> !leaderContact.isStandby(peer))
+        Comparator.comparing(this::isAddressUnconfirmed)
+            .thenComparing(peer -> !leaderContact.isStandby(peer))
             .thenComparing(peer -> isDegraded.test(peer))
             .thenComparing(
                 peer -> requireNonNull(membership.findSeat(peer.name())),
@@ -83,9 +85,20 @@ public final class CandidateOrder {
    * Returns whether {@code candidate} goes on when it and this process campaign with equal logs.
    */
   boolean winsTie(Peer candidate) {
+    if (isAddressUnconfirmed(candidate) != isAddressUnconfirmed(state.getSelf())) {
+      return !isAddressUnconfirmed(candidate);
+    }
     return leaderContact.isStandby(candidate)
         || (!leaderContact.isStandby(state.getSelf())
             && candidate.name().compareTo(state.getName()) < 0);
+  }
+
+  /** Clients may not reach such a leader, as when its host name has moved to its replacement. */
+  private boolean isAddressUnconfirmed(Peer peer) {
+    Report report = peers.findReport(peer);
+    return peer.equals(state.getSelf())
+        ? state.getReachability() != Reachability.REACHABLE
+        : report != null && report.addressUnconfirmed();
   }
 
   /** A report's position is current only once its sender has lost the leader. */

@@ -238,7 +238,7 @@ public final class Leader {
   }
 
   void close() {
-    replicator.close();
+
     reads.rejectAll();
   }
 

@@ -60,6 +60,8 @@ final class StalledQuorum {
     boolean needsRecovery =
         membership.countSeats(this::isStalledVoter) > 0
             ? membership.countSeats(this::hasWorkingProcess) >= Quorum.getSize(membership)
+                || (membership.countSeats(seat -> isBlockingVoter(seat) && !seat.isWitness()) == 0
+                    && canRecover.getAsBoolean())
             : Quorum.isReached(membership, this::hasWorkingVoterVolume)
                 && canRecover.getAsBoolean();
     return needsRecovery

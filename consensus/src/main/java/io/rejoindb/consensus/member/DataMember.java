@@ -34,6 +34,7 @@ import io.rejoindb.consensus.recovery.SourceVerification;
 import io.rejoindb.consensus.rejoin.AdmissionState;
 import io.rejoindb.consensus.rejoin.Announcer;
 import io.rejoindb.consensus.replication.Follower;
+import io.rejoindb.consensus.replication.FollowerRetention;
 import io.rejoindb.consensus.replication.ImageFetcher;
 import io.rejoindb.consensus.replication.LeaderLink;
 import io.rejoindb.consensus.replication.LogCopier;
@@ -52,6 +53,9 @@ import java.util.Set;
 public final class DataMember implements MemberBehavior {
   /** The state machine gets this many storage timeouts, since it also waits for its compactions. */
   private static final int APPLY_TIMEOUT_FACTOR = 5;
+
+  /** One read of a row may need several blocks. */
+  private static final int READ_TIMEOUT_FACTOR = 2;
 
   public final ReplicatedLog log;
   public final LocalClock clock;
@@ -72,6 +76,7 @@ public final class DataMember implements MemberBehavior {
   private final LogCopier logCopier;
   private final TailFetcher tailFetcher;
   private final ImageFetcher imageFetcher;
+  private final FollowerRetention retention;
   private final Campaign campaign;
   private final PeerProber prober;
   private final PeerLogReader peerLogs;
@@ -133,6 +138,7 @@ public final class DataMember implements MemberBehavior {
             log,
             applier,
             tailFetcher);
+    retention = new FollowerRetention(state, shared.peers(), shared.ports().storage(), log);
     campaign =
         new Campaign(
             state,
@@ -245,6 +251,7 @@ public final class DataMember implements MemberBehavior {
     divergenceMonitor.checkReport(sender, report);
     campaign.onReport(sender, report);
     activation.onReport(report);
+    retention.onReport(sender, report);
   }
 
   @Override
@@ -291,6 +298,7 @@ public final class DataMember implements MemberBehavior {
     leadership.abandonStalledQuorum(coordinator::canRecover);
     leadership.abandonStalledRecovery(coordinator::canRecover);
     observerSync.tick();
+    retention.tick(imageFetcher.isBusy());
     applier.flush();
   }
 
@@ -376,10 +384,21 @@ public final class DataMember implements MemberBehavior {
             log,
             followers,
             new ReplacedVolumes(
-                state, timers, shared.peers(), shared.messenger(), shared.events(), followers),
+                state,
+                timers,
+                shared.peers(),
+                shared.messenger(),
+                shared.events(),
+                followers,
+                shared.ports().network()),
             observerSync::ensureSynced),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
         new ClockQuorum(timers, shared.events(), shared.ports().listener(), clock, followers));
+  }
+
+  boolean isReadStalled() {
+    return shared.ports().storage().measureBlockedReadNanos()
+        > READ_TIMEOUT_FACTOR * timers.getTiming().storageTimeout();
   }
 
   boolean isApplyStalled() {

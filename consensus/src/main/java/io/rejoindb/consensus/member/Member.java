@@ -232,8 +232,11 @@ public final class Member {
   }
 
   private void checkStorage() {
+    boolean isReadStalled = data != null && data.isReadStalled();
     boolean stalled =
-        timers.isDue(state.getWrites().getOldestSubmitTime() + timers.getTiming().storageTimeout())
+        isReadStalled
+            || timers.isDue(
+                state.getWrites().getOldestSubmitTime() + timers.getTiming().storageTimeout())
             || (data != null && data.isApplyStalled());
     if (stalled != state.isStorageStalled()) {
       state.setStorageStalled(stalled);
@@ -242,7 +245,8 @@ public final class Member {
           .emitEvent(
               stalled ? ReplicaEvent.Kind.STORAGE_STALLED : ReplicaEvent.Kind.STORAGE_RESUMED,
               stalled
-                  ? "a write to the volume has not completed in time"
+                  ? (isReadStalled ? "a read from" : "a write to")
+                      + " the volume has not completed in time"
                   : "writes to the volume complete again");
     }
   }

@@ -168,10 +168,12 @@ public final class MessageRouter {
       Report report = peers.findReport(leader);
       History history = report == null ? null : report.history();
       if (report != null && history != null && history.id().equals(envelope.historyId())) {
+        LogPosition earlier = state.getCurrent().joinPosition();
+        LogPosition joinPosition =
+            earlier.equals(LogPosition.ZERO) ? report.lastPosition() : earlier;
         // An earlier build cannot open a volume that has stored a join position.
         state.saveAdoptedHistory(
-            history,
-            report.format().isAtLeast(GroupFormat.V6) ? report.lastPosition() : LogPosition.ZERO);
+            history, report.format().isAtLeast(GroupFormat.V6) ? joinPosition : LogPosition.ZERO);
       }
     }
   }

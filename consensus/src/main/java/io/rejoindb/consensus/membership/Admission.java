@@ -3,6 +3,7 @@ package io.rejoindb.consensus.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.GenerationId;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Report;
@@ -76,14 +77,15 @@ final class Admission {
   }
 
   /** Adds the step that admits a newcomer to {@code seat}, if one is due. */
-  void admitNewcomer(MembershipChange change, Seat seat) {
+  void admitNewcomer(MembershipChange change, Seat seat, GroupFormat format) {
     Progress newcomer = findNewcomer(seat);
     if (newcomer == null || awaitsObservers(seat)) {
       return;
     }
     Report report = newcomer.getReport();
     Seat admitted =
-        seat.admit(Role.LEARNER, requireNonNull(newcomer.getGeneration()), report.address());
+        seat.admit(
+            Role.LEARNER, requireNonNull(newcomer.getGeneration()), report.address(), format);
     String claim =
         "the volume lists generations "
             + report.generations()

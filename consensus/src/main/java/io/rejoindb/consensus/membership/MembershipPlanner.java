@@ -132,7 +132,7 @@ public final class MembershipPlanner {
       if (!followers.isSelf(seat)
           && !change.hasMoved(seat)
           && !replacements.containsKey(seat.name())) {
-        admission.admitNewcomer(change, seat);
+        admission.admitNewcomer(change, seat, log.getFormat());
       }
       if (!followers.isSelf(seat) && !change.hasMoved(seat)) {
         planRemoval(change, seat);
@@ -142,7 +142,11 @@ public final class MembershipPlanner {
       return false;
     }
     if (syncProbe.confirmQuorum(change.getMembership())) {
-      log.append(List.of(new MembershipEntry(log.getNextPosition(), change.getMembership())));
+      log.append(
+          List.of(
+              new MembershipEntry(
+                  log.getNextPosition(),
+                  change.getMembership().markRemovableWitnesses(log.getFormat(), timing))));
       change.runAppendCallbacks();
       change.getEvents().forEach(events::emitEvent);
     }
@@ -251,7 +255,8 @@ public final class MembershipPlanner {
    * usually resumes, and its member can then replace another voter only if it has kept its vote.
    */
   private long getAbsenceTimeout(Seat seat) {
-    if (Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0) {
+    if (Quorum.countSpareVoters(followers.getMembership(), followers::isResponsive) > 0
+        && Quorum.isReached(followers.getMembership(), this::isStaying)) {
       return timing.absenceTimeout();
     }
     Progress holder = followers.findHolder(seat);
@@ -260,6 +265,14 @@ public final class MembershipPlanner {
     return Math.min(
         timing.absenceTimeout(),
         (reportsStall ? STALLED_WITNESS_DELAY_COUNT : 1) * timing.witnessDelay());
+  }
+
+  /** Returns whether the holder of {@code seat} is responsive, and has not begun a planned stop. */
+  private boolean isStaying(Seat seat) {
+    Progress holder = followers.findHolder(seat);
+    return followers.isSelf(seat)
+        ? !state.isStopping()
+        : holder != null && holder.isResponsive() && !holder.getReport().has(Report.Flag.STOPPING);
   }
 
   private static void demoteSeat(

@@ -3,8 +3,10 @@ package io.rejoindb.consensus.membership;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.Peer;
+import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Seat;
+import io.rejoindb.consensus.port.Network;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.EventEmitter;
@@ -16,20 +18,29 @@ import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Keeps a returning machine from evicting its replacement: a volume that joined the group earlier
- * than the holder's does not take the seat while that process may run. This only delays admissions
- * and ends processes that hold no seat, so safety does not depend on it.
+ * than the holder's does not take the seat while that process may run. Nor does a process at an
+ * address that the member has left. This only delays admissions and ends processes that hold no
+ * seat, so safety does not depend on it.
  */
 public final class ReplacedVolumes {
+  /** A holder that has answered beside the newcomer gets this many witness delays to restart. */
+  private static final int RESTART_WITNESS_DELAY_COUNT = 10;
+
   private final ReplicaState state;
   private final Timers timers;
   private final PeerTable peers;
   private final Messenger messenger;
   private final EventEmitter events;
   private final ProgressTable followers;
+  private final Network network;
   private final Map<Peer, Timer> dismissalTimers = new HashMap<>();
+
+  /** For each deferred process, when the holder of its seat was last responsive. */
+  private final Map<Peer, Long> holderResponseTimes = new HashMap<>();
 
   public ReplacedVolumes(
       ReplicaState state,
@@ -37,7 +48,9 @@ public final class ReplacedVolumes {
       PeerTable peers,
       Messenger messenger,
       EventEmitter events,
-      ProgressTable followers) {
+      ProgressTable followers,
+      Network network) {
+    this.network = network;
     this.state = state;
     this.timers = timers;
     this.peers = peers;
@@ -49,10 +62,46 @@ public final class ReplacedVolumes {
   /** Returns whether {@code newcomer} must leave {@code seat} to the replacement of its volume. */
   boolean isDeferred(Progress newcomer, Seat seat) {
     Report report = newcomer.getReport();
-    return report.history() != null
-        && !newcomer.holds(seat)
-        && getHolderJoinPosition(seat).isAfter(report.joinPosition())
-        && !hasHolderEnded(seat, report);
+    if (newcomer.holds(seat)) {
+      return false;
+    }
+    return hasJoinedEarlier(report, seat)
+        ? !hasHolderEnded(seat, report)
+        : isAtAbandonedAddress(report, seat) && mayHolderRun(newcomer, seat);
+  }
+
+  /**
+   * Returns whether the member has moved away from the machine of {@code newcomer}, and the address
+   * file or DNS has followed it. That also shows an erased volume, and the original of a copy.
+   */
+  private boolean isAtAbandonedAddress(Report newcomer, Seat seat) {
+    if (Objects.equals(newcomer.address(), seat.address())) {
+      // Both advertise one host name, which leads to only one of them.
+      return newcomer.addressUnconfirmed() && isHolderReachable(seat);
+    }
+    return newcomer.address().equals(seat.formerAddress())
+        && network
+            .findListedAddress(seat.name())
+            .filter(listed -> listed.equals(seat.address()))
+            .isPresent();
+  }
+
+  private boolean hasJoinedEarlier(Report newcomer, Seat seat) {
+    return newcomer.history() != null
+        && getHolderJoinPosition(seat).isAfter(newcomer.joinPosition());
+  }
+
+  private boolean isHolderReachable(Seat seat) {
+    return followers.isSelf(seat)
+        ? state.getReachability() == Reachability.REACHABLE
+        : peers.findHolderReport(seat).filter(holder -> !holder.addressUnconfirmed()).isPresent();
+  }
+
+  private boolean mayHolderRun(Progress newcomer, Seat seat) {
+    long responseTime = holderResponseTimes.getOrDefault(newcomer.getPeer(), Timers.MIN_TIME);
+    return (!seat.isAbsent() && !seat.vacant() && !hasHolderEnded(seat, newcomer.getReport()))
+        || !timers.isDue(
+            responseTime + RESTART_WITNESS_DELAY_COUNT * timers.getTiming().witnessDelay());
   }
 
   /**
@@ -61,12 +110,16 @@ public final class ReplacedVolumes {
    */
   void tick() {
     dismissalTimers.keySet().retainAll(peers.getConnectedPeers());
+    holderResponseTimes.keySet().retainAll(dismissalTimers.keySet());
     for (Progress progress : followers.getAll()) {
       Peer peer = progress.getPeer();
       Seat seat = followers.getMembership().findSeat(peer.name());
       if (seat == null || !isDeferred(progress, seat)) {
         dismissalTimers.remove(peer);
         continue;
+      }
+      if (followers.isResponsive(seat) && !hasJoinedEarlier(progress.getReport(), seat)) {
+        holderResponseTimes.put(peer, timers.now());
       }
       Timer timer = dismissalTimers.get(peer);
       if (timer == null) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param divergence why the group has stopped; in effect only while {@code history} is the one that
  *     it names
  * @param witnessPosition a position after this log because of which a recovery was refused
- * @param joinPosition the end of the leader's log when this volume, then empty, took its history.
- *     Copies inherit it. Zero if the volume got its history otherwise, or before group format 6.
+ * @param joinPosition the end of the leader's log when this volume took its first history. Copies
+ *     inherit it. Zero if the volume got its history otherwise, or before group format 6.
  */
 public record DurableState(
     @Nullable History history,
@@ -35,6 +35,10 @@ public record DurableState(
    * Bounds the list in a crash loop. Forgetting a generation can only make a volume non-matching.
    */
   public static final int MAX_GENERATION_COUNT = 256;
+
+  /** Distinguishes an original volume that has set its data aside from one that never had any. */
+  private static final LogPosition EARLIEST_JOIN_POSITION =
+      new LogPosition(Term.ZERO, LogIndex.ZERO.next());
 
   public DurableState {
     generations = List.copyOf(generations);
@@ -59,7 +63,10 @@ public record DurableState(
 
   /** Returns the state of a volume whose data was set aside: it matches no membership. */
   public DurableState withoutData() {
-    return EMPTY.withVote(term, votedFor).withJoinPosition(joinPosition);
+    boolean isOriginal = history != null && joinPosition.equals(LogPosition.ZERO);
+    return EMPTY
+        .withVote(term, votedFor)
+        .withJoinPosition(isOriginal ? EARLIEST_JOIN_POSITION : joinPosition);
   }
 
   /** Like {@link #withoutData}, but still shows whose generations the corrupt data had. */

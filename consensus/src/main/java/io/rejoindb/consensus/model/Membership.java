@@ -54,6 +54,25 @@ public record Membership(List<Seat> seats) {
         seats.stream().map(seat -> seat.name().equals(name) ? replacement : seat).toList());
   }
 
+  /**
+   * Marks the witnesses as {@link Seat#removable} if they are untrusted, the data voters are a bare
+   * majority, and every other seat is absent or suspended. journal/witness-removal.md has the
+   * argument.
+   */
+  public Membership markRemovableWitnesses(GroupFormat format, Timing timing) {
+    boolean areRemovable =
+        format.isAtLeast(GroupFormat.V7)
+            && !timing.trustsWitness()
+            && Quorum.needsEveryVoter(this)
+            && seats.stream()
+                .allMatch(seat ->
+                    seat.isAbsent() || seat.suspended() || (seat.isVoter() && !seat.vacant()));
+    return new Membership(
+        seats.stream()
+            .map(seat -> seat.withRemovable(areRemovable && seat.isWitness() && seat.isVoter()))
+            .toList());
+  }
+
   @Override
   public String toString() {
     return seats.toString();

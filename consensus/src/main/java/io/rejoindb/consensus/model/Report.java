@@ -76,7 +76,9 @@ public record Report(
     /** A write to its volume has not completed in time. */
     STALLED,
     /** It would serve at once as the leader, because its store does not lag behind its log. */
-    WARM
+    WARM,
+    /** It waits in its shutdown barrier. Never before peer protocol 5. */
+    STOPPING
   }
 
   public Report {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param lastVoterGeneration for a non-voter, the generation with which the member last voted
  * @param suspended whether this is a silent learner that a recovery may go without, if most voters
  *     have not restarted. Any step makes it an ordinary learner first. From group format 7 on.
+ * @param formerAddress the last address before {@code address}. From group format 7 on.
+ * @param removable whether a recovery may make this witness absent without its knowledge, so that
+ *     it vouches for no member. It holds for one membership. From group format 7 on.
  */
 public record Seat(
     MemberName name,
@@ -20,14 +23,16 @@ public record Seat(
     boolean vacant,
     @Nullable GenerationId lastVoterGeneration,
     @Nullable Address address,
-    boolean suspended) {
+    boolean suspended,
+    @Nullable Address formerAddress,
+    boolean removable) {
   public Seat {
     if (suspended && (role != Role.LEARNER || vacant)) {
       throw new IllegalArgumentException(name + " is suspended, but no learner with a process");
     }
   }
 
-  /** Creates a seat that is not suspended. */
+  /** Creates a seat that is not suspended, and has no former address. */
   public Seat(
       MemberName name,
       MemberKind kind,
@@ -36,7 +41,7 @@ public record Seat(
       boolean vacant,
       @Nullable GenerationId lastVoterGeneration,
       @Nullable Address address) {
-    this(name, kind, role, generation, vacant, lastVoterGeneration, address, false);
+    this(name, kind, role, generation, vacant, lastVoterGeneration, address, false, null, false);
   }
 
   /** Creates the seat of a member that has never been admitted. */
@@ -101,24 +106,81 @@ public record Seat(
   /** Returns this seat with the same process in {@code newRole}. */
   public Seat withRole(Role newRole) {
     return new Seat(
-        name, kind, newRole, generation, vacant, getLastVoterGenerationFor(newRole), address);
+        name,
+        kind,
+        newRole,
+        generation,
+        vacant,
+        getLastVoterGenerationFor(newRole),
+        address,
+        false,
+        formerAddress,
+        false);
   }
 
   /** Returns this learner's seat as a suspended one. */
   public Seat suspend() {
-    return new Seat(name, kind, role, generation, vacant, lastVoterGeneration, address, true);
+    return new Seat(
+        name,
+        kind,
+        role,
+        generation,
+        vacant,
+        lastVoterGeneration,
+        address,
+        true,
+        formerAddress,
+        false);
+  }
+
+  Seat withRemovable(boolean isRemovable) {
+    return new Seat(
+        name,
+        kind,
+        role,
+        generation,
+        vacant,
+        lastVoterGeneration,
+        address,
+        suspended,
+        formerAddress,
+        isRemovable);
   }
 
   /** Returns this seat naming no process. */
   public Seat vacate() {
-    return new Seat(name, kind, role, generation, true, lastVoterGeneration, address);
+    return new Seat(
+        name,
+        kind,
+        role,
+        generation,
+        true,
+        lastVoterGeneration,
+        address,
+        false,
+        formerAddress,
+        false);
   }
 
   /** Returns this seat in {@code newRole}, held by {@code id} under the next generation number. */
   public Seat admit(Role newRole, GenerationId id, Address newAddress) {
+    return admit(newRole, id, newAddress, GroupFormat.INITIAL);
+  }
+
+  /** Like the other {@code admit}, but records a change of address if {@code format} allows it. */
+  public Seat admit(Role newRole, GenerationId id, Address newAddress, GroupFormat format) {
     Generation admitted = new Generation(id, generation == null ? 1 : generation.number() + 1);
     return new Seat(
-        name, kind, newRole, admitted, false, getLastVoterGenerationFor(newRole), newAddress);
+        name,
+        kind,
+        newRole,
+        admitted,
+        false,
+        getLastVoterGenerationFor(newRole),
+        newAddress,
+        false,
+        format.isAtLeast(GroupFormat.V7) && !newAddress.equals(address) ? address : formerAddress,
+        false);
   }
 
   private @Nullable GenerationId getLastVoterGenerationFor(Role newRole) {

@@ -53,6 +53,11 @@ public interface ReplicaStorage {
     return GroupFormat.INITIAL;
   }
 
+  /** Returns for how long a request's read of the state machine has been pending, or 0. */
+  default long measureBlockedReadNanos() {
+    return 0;
+  }
+
   /** Returns whether the last attempt of a pending apply found the disk full. */
   default boolean isApplyWaitingForSpace() {
     return false;

@@ -1,6 +1,7 @@
 package io.rejoindb.consensus.recovery;
 
 import static io.rejoindb.consensus.model.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rejoindb.consensus.log.ReplicatedLog;
@@ -258,7 +259,7 @@ public final class Coordinator {
     events.emitEvent(
         ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED,
         "at " + log.getNextPosition() + ": " + membership);
-    onPrepared.accept(membership);
+    onPrepared.accept(membership.markRemovableWitnesses(log.getFormat(), timers.getTiming()));
   }
 
   private void emitStandIns(Evidence evidence, Membership membership) {
@@ -270,14 +271,14 @@ public final class Coordinator {
                   ReplicaEvent.Kind.RECOVERY_USED_WITNESS,
                   name,
                   "a witness stood in for its report"));
- evidence
-        .listMembersWithUnseenVolume()
-        .forEach(name ->
-            events.emitEvent(
-                ReplicaEvent.Kind.RECOVERY_SKIPPED_VOLUME,
-                name,
-                "a witness showed that its own volume has no later write"));
-}
+      evidence
+          .listMembersWithUnseenVolume()
+          .forEach(name ->
+              events.emitEvent(
+                  ReplicaEvent.Kind.RECOVERY_SKIPPED_VOLUME,
+                  name,
+                  "a witness showed that its own volume has no later write"));
+    }
     evidence
         .listMembers(evidence::isDeclaredLost)
         .forEach(name ->
@@ -292,6 +293,14 @@ public final class Coordinator {
                 ReplicaEvent.Kind.RECOVERY_USED_DONOR,
                 name,
                 "a donor of its volume stood in for its report"));
+    evidence
+        .listMembers(
+            seat -> !seat.isAbsent() && requireNonNull(membership.findSeat(seat.name())).isAbsent())
+        .forEach(name ->
+            events.emitEvent(
+                ReplicaEvent.Kind.MARKED_ABSENT,
+                name,
+                "the witness is silent, and no data voter is spare"));
     membership.seats().stream()
         .filter(Seat::isPlaceholder)
         .forEach(seat ->

@@ -184,7 +184,13 @@ final class Evidence {
     return !Quorum.isReached(getMembership(), seat -> !isHeldByProvenProcess(seat));
   }
 
-  private boolean isHeldByProvenProcess(Seat seat) {
+  boolean isMembershipCommitted() {
+    return valid.stream()
+        .flatMap(other -> Stream.ofNullable(other.report().committedPrefix()))
+        .anyMatch(committed -> !latest.position().isAfter(committed.position()));
+  }
+
+  boolean isHeldByProvenProcess(Seat seat) {
     PeerTable.PeerReport reporter = findReporter(seat);
     return reporter != null
         && reporter.report().has(Report.Flag.PROVEN)
@@ -285,11 +291,18 @@ final class Evidence {
         && !seat.isMatchedBy(reporter.report().generations());
   }
 
-  /** Returns how many witnesses are voters in K and report from a matching volume. */
+  /**
+   * Returns how many witnesses are voters in K, are not removable, and report from a matching
+   * volume.
+   */
   int countMatchingWitnessVoters() {
     return getMembership()
         .countSeats(seat ->
-            seat.isWitness() && seat.isVoter() && !seat.vacant() && hasMatchingVolume(seat));
+            seat.isWitness()
+                && seat.isVoter()
+                && !seat.vacant()
+                && hasMatchingVolume(seat)
+                && !seat.removable());
   }
 
   /** Returns the data members that are declared lost, or run on a volume that does not match. */

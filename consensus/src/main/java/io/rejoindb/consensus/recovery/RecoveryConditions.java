@@ -122,7 +122,9 @@ final class RecoveryConditions {
   private static @Nullable RecoveryObstacle findUnseenVolumeObstacle(Evidence evidence) {
     List<MemberName> unseen = evidence.listMembersWithUnseenVolume();
     int unseenCount = unseen.size() + evidence.listMissingMembers().size();
-    return unseen.isEmpty() || unseenCount <= countTrustedWitnesses(evidence) || SuspendedSeats.canReplaceSilentVoters(evidence)
+    return unseen.isEmpty()
+            || unseenCount <= countTrustedWitnesses(evidence)
+            || SuspendedSeats.canReplaceSilentVoters(evidence)
         ? null
         : new RecoveryObstacle(
             RecoveryObstacle.Kind.WAITING_FOR_VOLUMES,

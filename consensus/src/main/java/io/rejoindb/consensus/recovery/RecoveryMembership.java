@@ -12,12 +12,20 @@ import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.state.PeerTable;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Builds M, the membership that ends a recovery. It promotes nobody and makes nobody absent. */
+/**
+ * Builds M, the membership that ends a recovery. It promotes nobody, and makes only a witness
+ * absent.
+ */
 final class RecoveryMembership {
   private final Evidence evidence;
+
+  /** K, without the silent witnesses that M removes. */
+  private final Membership membership;
+
   private final Set<MemberName> placeholders = new HashSet<>();
   private final Set<MemberName> retainedWitnesses = new HashSet<>();
   private final boolean replacesSilentVoters;
@@ -26,9 +34,10 @@ final class RecoveryMembership {
   RecoveryMembership(Evidence evidence) {
     this.evidence = evidence;
     replacesSilentVoters = SuspendedSeats.canReplaceSilentVoters(evidence);
-    int shortfall = -Quorum.countSpareVoters(evidence.getMembership(), evidence::hasMatchingVolume);
+    membership = replacesSilentVoters ? evidence.getMembership() : removeSilentWitnesses(evidence);
+    int shortfall = -Quorum.countSpareVoters(membership, evidence::hasMatchingVolume);
     // Seats without a usable process go before usable ones, which then become learners at once.
-    evidence.getMembership().seats().stream()
+    membership.seats().stream()
         .filter(this::isDemoted)
         // A placeholder counts as holding M. A donated volume is intact, and could return to vouch
         // for K.
@@ -43,9 +52,25 @@ final class RecoveryMembership {
     voterShortfall = shortfall - placeholders.size() - retainedWitnesses.size();
   }
 
+  /** No leader can make them absent, since it needs them to commit. */
+  private static Membership removeSilentWitnesses(Evidence evidence) {
+    List<Seat> seats = evidence.getMembership().seats();
+    boolean mayRemove =
+        evidence.isMembershipCommitted()
+            && seats.stream()
+                .filter(seat -> seat.isVoter() && !seat.isWitness())
+                .allMatch(evidence::isHeldByProvenProcess);
+    return new Membership(
+        seats.stream()
+            .map(seat ->
+                mayRemove && seat.removable() && !evidence.isHeard(seat)
+                    ? seat.withRole(Role.ABSENT)
+                    : seat)
+            .toList());
+  }
+
   /** Returns whether M can be acknowledged, and the entry after it can commit on a real quorum. */
   boolean canReachQuorum() {
-    Membership membership = evidence.getMembership();
     int usableCount =
         membership.countSeats(seat ->
             evidence.hasUsableVolume(seat)
@@ -57,9 +82,7 @@ final class RecoveryMembership {
   /** Returns M, given the generation that each prepared process has opened. */
   Membership create(Function<Peer, GenerationId> getNewGeneration) {
     return new Membership(
-        evidence.getMembership().seats().stream()
-            .map(seat -> createSeat(seat, getNewGeneration))
-            .toList());
+        membership.seats().stream().map(seat -> createSeat(seat, getNewGeneration)).toList());
   }
 
   /** Returns the first membership of a forced history: every usable data member is a voter. */
@@ -130,6 +153,10 @@ final class RecoveryMembership {
   private static Seat admitReporter(
       Evidence evidence, Seat seat, Role role, Function<Peer, GenerationId> getNewGeneration) {
     PeerTable.PeerReport reporter = requireNonNull(evidence.findReporter(seat));
-    return seat.admit(role, getNewGeneration.apply(reporter.peer()), reporter.report().address());
+    return seat.admit(
+        role,
+        getNewGeneration.apply(reporter.peer()),
+        reporter.report().address(),
+        evidence.getOwn().report().format());
   }
 }

@@ -1,14 +1,13 @@
 package io.rejoindb.consensus.recovery;
 
-import io.rejoindb.consensus.model.MemberName;
-import java.util.List;
 import io.rejoindb.consensus.model.AdmissionRecord;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.state.PeerTable;
-import java.util.stream.Stream;
+import java.util.List;
 
 /**
  * What a recovery may do under a membership with suspended seats, in which every commit needs every
@@ -41,12 +40,16 @@ final class SuspendedSeats {
         membership.countSeats(seat -> seat.suspended() && hasUnchangedGeneration(evidence, seat));
     List<MemberName> unseen = evidence.listMembersWithUnseenVolume();
     List<Seat> failedVoters =
-        membership.seats().stream().filter(seat -> seat.isVoter() && !isRunningVoter(evidence, seat)).toList();
+        membership.seats().stream()
+            .filter(seat -> seat.isVoter() && !isRunningVoter(evidence, seat))
+            .toList();
     return returnedCount > 0
         && failedVoters.size() == 1
-        && failedVoters.stream().anyMatch(seat -> !evidence.isHeard(seat) || unseen.contains(seat.name()))
+        && failedVoters.stream()
+            .anyMatch(seat -> !evidence.isHeard(seat) || unseen.contains(seat.name()))
         && areOptional(evidence)
-        && isMembershipCommitted(evidence)
+        // Otherwise another leader's log may have made the suspended members absent instead.
+        && evidence.isMembershipCommitted()
         // A silent leader's log may have made such a learner absent.
         && membership.countSeats(seat -> seat.role() == Role.LEARNER && !seat.suspended()) == 0;
   }
@@ -70,12 +73,5 @@ final class SuspendedSeats {
     return reporter != null
         && evidence.hasUsableVolume(seat)
         && seat.isHeldBy(reporter.report().generation());
-  }
-
-  /** Otherwise another leader's log may have made the suspended members absent instead. */
-  private static boolean isMembershipCommitted(Evidence evidence) {
-    return evidence.getValid().stream()
-        .flatMap(other -> Stream.ofNullable(other.report().committedPrefix()))
-        .anyMatch(committed -> !evidence.getLatest().position().isAfter(committed.position()));
   }
 }

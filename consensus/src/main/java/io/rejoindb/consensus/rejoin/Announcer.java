@@ -89,6 +89,9 @@ public final class Announcer {
     if (admissionState.isProven()) {
       flags.add(Report.Flag.PROVEN);
     }
+    if (state.isStopping() && !state.isLeaving()) {
+      flags.add(Report.Flag.STOPPING);
+    }
     if (state.isLeaving()) {
       flags.add(Report.Flag.LEAVING);
     }

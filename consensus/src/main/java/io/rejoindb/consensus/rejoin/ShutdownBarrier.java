@@ -54,6 +54,7 @@ public final class ShutdownBarrier {
   /** Probes the peers, since a zone may have failed more recently than any timeout shows. */
   public void begin(Runnable callback) {
     onPassed = callback;
+    state.markStopping();
     probeNumber = announcer.drawProbeNumber();
     answerTimer.start(timers.getTiming().electionTimeout());
     timers.requestTick();
@@ -87,16 +88,24 @@ public final class ShutdownBarrier {
       return List.of();
     }
     Membership membership = committed.membership();
-    int spareCount = Quorum.countSpareVoters(membership, this::hasAnsweringHolder);
-    if (spareCount >= 0 || (spareCount < -1 && !answerTimer.isRunning())) {
+    // Each process sets its flag before it probes, so of two that stop at once, one sees the other.
+    boolean keepsQuorum =
+        Quorum.isReached(
+            membership,
+            seat ->
+                streamHolderAnswers(seat).anyMatch(report -> !report.has(Report.Flag.STOPPING)));
+    int spareCount =
+        Quorum.countSpareVoters(
+            membership, seat -> streamHolderAnswers(seat).findAny().isPresent());
+    if (keepsQuorum || (spareCount < -1 && !answerTimer.isRunning())) {
       return List.of();
     }
     return membership.seats().stream().filter(this::isSilent).map(Seat::name).toList();
   }
 
-  private boolean hasAnsweringHolder(Seat seat) {
+  private Stream<Report> streamHolderAnswers(Seat seat) {
     return streamAnswers(seat)
-        .anyMatch(report ->
+        .filter(report ->
             seat.isHeldBy(report.generation())
                 && report.representsMember()
                 && !report.has(Report.Flag.LEAVING));

@@ -44,6 +44,7 @@ public final class ImageFetcher {
   private @Nullable Peer source;
   private @Nullable Peer failedSource;
   private final Timer retryTimer;
+  private final Timer volumeProbeTimer;
   private @Nullable Timer offerTimer;
   private int shortageCount;
   private boolean discardingStore;
@@ -67,6 +68,7 @@ public final class ImageFetcher {
     this.state = state;
     this.timers = timers;
     this.retryTimer = timers.createTimer();
+    this.volumeProbeTimer = timers.createTimer();
     this.leaderContact = leaderContact;
     this.events = events;
     this.storage = storage;
@@ -92,6 +94,7 @@ public final class ImageFetcher {
   /** Replaces a discarded store without an offer, which a leader with its whole log never sends. */
   public void tick() {
     tailFetcher.tick();
+    probeVolume();
     Peer leader = leaderContact.findLeader();
     if (log.hasStore() || leader == null || isBusy()) {
       offerTimer = null;
@@ -101,6 +104,14 @@ public final class ImageFetcher {
               Math.max(0, retryTimer.getDeadline() - timers.now()) + timing.electionTimeout());
     } else if (!offerTimer.isRunning()) {
       fetchImage(leader, snapshotNeedsLog);
+    }
+  }
+
+  /** The storage timeout does not cover the writes of a copy, so a timed write accompanies them. */
+  private void probeVolume() {
+    if (source != null && !volumeProbeTimer.isRunning()) {
+      volumeProbeTimer.start(timing.storageTimeout());
+      state.rewriteStateIfIdle();
     }
   }
 
@@ -128,6 +139,7 @@ public final class ImageFetcher {
     }
     source = peer;
     offerTimer = null;
+    volumeProbeTimer.start(timing.storageTimeout());
     events.emitEvent(
         includeLog ? ReplicaEvent.Kind.LOG_COPY_STARTED : ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED,
         "from " + peer + "; the log ends at " + log.getLastPosition());

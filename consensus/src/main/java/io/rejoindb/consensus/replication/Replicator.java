@@ -200,10 +200,6 @@ public final class Replicator {
     return sentIndex;
   }
 
-  public void close() {
-    retainLog(null);
-  }
-
   private void retainLog(@Nullable LogIndex firstIndex) {
     if (!Objects.equals(firstIndex, retainedIndex)) {
       retainedIndex = firstIndex;

@@ -50,6 +50,7 @@ public final class ReplicaState {
   private @Nullable History forcedHistory;
   private @Nullable History confirmedHistory;
   private TermRole role = TermRole.FOLLOWER;
+  private boolean stopping;
   private boolean leaving;
   private boolean storageStalled;
   private boolean witnessWaitExpired;
@@ -178,6 +179,15 @@ public final class ReplicaState {
 
   public boolean isStopped() {
     return role == TermRole.STOPPED;
+  }
+
+  /** Returns whether the shutdown barrier has begun. The process votes until it is leaving. */
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  public void markStopping() {
+    stopping = true;
   }
 
   public boolean isLeaving() {
@@ -313,6 +323,13 @@ public final class ReplicaState {
   /** Saves the history that an empty volume takes from a leader. */
   public void saveAdoptedHistory(History history, LogPosition joinPosition) {
     saveState(current.withHistory(history).withPlan(null).withJoinPosition(joinPosition));
+  }
+
+  /** Saves the unchanged state unless a write is pending, so that a hung volume shows. */
+  public void rewriteStateIfIdle() {
+    if (writes.getOldestSubmitTime() == Timers.NEVER) {
+      saveState(current);
+    }
   }
 
   public void savePlan(@Nullable BootstrapPlan plan) {

@@ -53,6 +53,7 @@ public final class ConsensusNetwork {
 
   private final EventLoop eventLoop;
   private final PeerTransport transport;
+  private final MemberDirectory configuredAddresses;
   private final AddressSources addressSources;
   private final Dialer dialer;
   private final OwnAddressMonitor ownAddressMonitor;
@@ -86,6 +87,7 @@ public final class ConsensusNetwork {
       Consumer<String> problemLog) {
     this.eventLoop = eventLoop;
     this.transport = transport;
+    this.configuredAddresses = configuredAddresses;
     this.addressSources = new AddressSources(layout, configuredAddresses);
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
     this.ownAddressMonitor =
@@ -135,7 +137,10 @@ public final class ConsensusNetwork {
   /** Returns the network of a new core, which has no events until {@link #attachCore}. */
   public CoreEndpoint createEndpoint(GroupId group, Peer self, PeerListener listener) {
     return new CoreEndpoint(
-        new HostedCore(nextCoreNumber++, group, self), listener, this::refreshAddresses);
+        new HostedCore(nextCoreNumber++, group, self),
+        listener,
+        configuredAddresses,
+        this::refreshAddresses);
   }
 
   /** Connects a core to its peers. */

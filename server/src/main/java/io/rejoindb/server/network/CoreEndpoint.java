@@ -1,6 +1,8 @@
 package io.rejoindb.server.network;
 
+import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The network of one local core: a route to each connected core of its group. */
@@ -17,14 +20,25 @@ public final class CoreEndpoint implements Network {
 
   private final HostedCore core;
   private final PeerListener listener;
+  private final MemberDirectory directory;
   private final Runnable onMembershipChanged;
   private final Map<Peer, Route> routes = new HashMap<>();
   private @Nullable Membership membership;
 
-  CoreEndpoint(HostedCore core, PeerListener listener, Runnable onMembershipChanged) {
+  CoreEndpoint(
+      HostedCore core,
+      PeerListener listener,
+      MemberDirectory directory,
+      Runnable onMembershipChanged) {
+    this.directory = directory;
     this.core = core;
     this.listener = listener;
     this.onMembershipChanged = onMembershipChanged;
+  }
+
+  @Override
+  public Optional<Address> findListedAddress(MemberName name) {
+    return directory.findAddress(name);
   }
 
   @Override

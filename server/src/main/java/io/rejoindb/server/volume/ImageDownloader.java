@@ -216,7 +216,13 @@ final class ImageDownloader implements AutoCloseable {
      * Refuses a source that has restarted with older data, which would replace the staged files.
      */
     private RemoteImage openImage() throws ImageUnavailableException {
-      RemoteImage image = RemoteImage.open(connection, includeLog);
+      RemoteImage image =
+          lastImage == null
+              ? RemoteImage.open(connection, includeLog)
+              : RemoteImage.open(
+                  connection,
+                  includeLog,
+                  Duration.ofNanos(Math.max(0, resumeDeadlineNanos - System.nanoTime())));
       LogPosition base = image.getManifest().log().base();
       if (lastImage != null && lastImage.getManifest().log().base().isAfter(base)) {
         image.close();

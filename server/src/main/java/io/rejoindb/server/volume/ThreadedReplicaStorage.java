@@ -177,6 +177,11 @@ public final class ThreadedReplicaStorage implements ReplicaStorage, Closeable {
   }
 
   @Override
+  public long measureBlockedReadNanos() {
+    return volume.measureBlockedReadNanos();
+  }
+
+  @Override
   public boolean isApplyWaitingForSpace() {
     return applyWaitingForSpace;
   }

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.port.StagedImage;
 import io.rejoindb.transfer.FrameConnection;
 import io.rejoindb.transfer.RemoteImage;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,18 @@ class RemoteImageTest {
           receiver.await(onFetched -> receiver.storage.fetchImage(source.peer, false, onFetched));
 
       assertThat(result).isNotInstanceOf(StagedImage.class);
+    }
+  }
+
+  @Test
+  void waitsForACheckpointOnlyAsLongAsRequested(@TempDir Path directory) throws Exception {
+    try (StorageHarness source = new StorageHarness(directory, "source");
+        AutoCloseable _ = () -> source.disk.checkpointGate.complete(null)) {
+      source.disk.checkpointGate = new CompletableFuture<>();
+      var connection = source.connect(source.peer).thenApply(FrameConnection::attach);
+
+      assertThatThrownBy(() -> RemoteImage.open(connection, false, Duration.ZERO))
+          .hasMessageContaining("within 0 s");
     }
   }
 

@@ -6,12 +6,14 @@ import io.rejoindb.consensus.Replica;
 import io.rejoindb.consensus.codec.MessageCodec;
 import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.message.Envelope;
+import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.consensus.model.ClockAgreement;
 import io.rejoindb.consensus.model.DurableState;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.LogSummary;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.ReplicaIdentity;
@@ -33,6 +35,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -274,6 +277,11 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   @Override
   public double takeLossRate(Peer peer) {
     return cluster.getNetwork().getLinks().getLossRate(identity.address());
+  }
+
+  @Override
+  public Optional<Address> findListedAddress(MemberName name) {
+    return Optional.ofNullable(cluster.getNetwork().getPublishedAddresses().get(name));
   }
 
   @Override

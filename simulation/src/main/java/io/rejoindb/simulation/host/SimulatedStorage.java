@@ -43,6 +43,7 @@ public final class SimulatedStorage implements ReplicaStorage {
   private LogPosition base;
   private boolean installing;
   private boolean verifying;
+  private long blockedReadStartTime = Long.MAX_VALUE;
 
   SimulatedStorage(Cluster cluster, CoreHost core, VolumeAccess access) {
     this.cluster = cluster;
@@ -72,6 +73,16 @@ public final class SimulatedStorage implements ReplicaStorage {
 
   public boolean hasFoundCorruption() {
     return access.hasFoundCorruption();
+  }
+
+  /** Starts a request's read of the store, which never ends. */
+  public void blockRead() {
+    blockedReadStartTime = cluster.getEnvironment().loop().getTime();
+  }
+
+  @Override
+  public long measureBlockedReadNanos() {
+    return Math.max(0, cluster.getEnvironment().loop().getTime() - blockedReadStartTime);
   }
 
   public boolean isVerifying() {

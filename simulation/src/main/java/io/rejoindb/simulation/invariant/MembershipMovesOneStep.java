@@ -1,6 +1,7 @@
 package io.rejoindb.simulation.invariant;
 
 import io.rejoindb.consensus.model.Membership;
+import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.simulation.invariant.CommittedLog.Change;
@@ -19,20 +20,25 @@ public final class MembershipMovesOneStep implements CommittedLog.Listener {
     for (int i = 0; i < previous.seats().size(); i++) {
       Seat before = previous.seats().get(i);
       Seat after = change.entry().membership().seats().get(i);
-      if (!isLegalStep(before, after, change.origin())) {
+      if (!isLegalStep(previous, before, after, change.origin())) {
         throw Violation.createFor(
             this, before + " becomes " + after + " at " + change.entry().position());
       }
     }
   }
 
-  private static boolean isLegalStep(Seat before, Seat after, Origin origin) {
+  private static boolean isLegalStep(Membership previous, Seat before, Seat after, Origin origin) {
     if (!before.name().equals(after.name())) {
       return before.isAbsent() && !after.isVoter();
     }
     int distance = after.role().ordinal() - before.role().ordinal();
     if (origin == Origin.RECOVERY) {
-      return after.role() == Role.LEARNER || distance == 0;
+      return after.role() == Role.LEARNER
+          || distance == 0
+          || (before.isWitness()
+              && before.removable()
+              && after.isAbsent()
+              && Quorum.needsEveryVoter(previous));
     }
     boolean sameGeneration = Objects.equals(before.generation(), after.generation());
     return Math.abs(distance) <= 1 && (sameGeneration || !after.isVoter());

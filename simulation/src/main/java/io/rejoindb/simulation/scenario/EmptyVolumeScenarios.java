@@ -59,6 +59,24 @@ final class EmptyVolumeScenarios {
     requireWaitUntilAttached(script, "A", intactVolume);
   }
 
+  /**
+   * A, B and C remove the witness, and write. A starts empty, and B and C come back rolled back.
+   */
+  static void startEmptyBesideRemovedWitness(Script script) {
+    script.activateLatestFormat();
+    script.cutPower("DE");
+    script.requireRole("DE", Role.ABSENT);
+    var backups = script.copyVolumes("BC");
+    var intactVolumes = script.getVolumes("ABC");
+    script.cutPower("W");
+    script.requireWrite();
+    script.cutPower("ABC");
+    script.startOn(backups);
+    script.startEmpty("A");
+    script.restart("DEW");
+    requireWaitUntilAttached(script, "ABC", intactVolumes);
+  }
+
   /** A trusted witness shows that no write is missing, so one empty volume needs no operator. */
   static void startEmptyBesideWitnessVoter(Script script) {
     script.cutPower("ABCDEW");

@@ -24,8 +24,15 @@ final class ReturningMachineScenarios {
   }
 
   /** The partition is shorter than the absence timeout. */
-  static void returnDuringPartitionOfReplacement(Script script) {
+  static void returnDuringPartitionOfReplacement(Script script, boolean isAddressFileOutdated) {
     ReplicaProcess lost = replaceMember(script, "B");
+    if (isAddressFileOutdated) {
+      script
+          .getGroup()
+          .cluster()
+          .getNetwork()
+          .publishAddress(lost.getMember().name(), lost.getAddress());
+    }
     script.partition("B");
     script.getGroup().cluster().getNetwork().resetConnections(getProcess(script, "B").getAddress());
     ReplicaProcess returned = bootMachine(script, lost);

@@ -71,6 +71,8 @@ public enum Scenario {
   START_TWO_EMPTY_BESIDE_ONE_WITNESS(5, 1, EmptyVolumeScenarios::startTwoEmptyBesideOneWitness),
   START_EMPTY_BESIDE_ROLLED_BACK_WITNESS(
       5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideRolledBackWitness),
+  START_EMPTY_BESIDE_REMOVED_WITNESS(
+      5, 1, Witness.UNTRUSTED, EmptyVolumeScenarios::startEmptyBesideRemovedWitness),
   START_EMPTY_BESIDE_WITNESS_VOTER(5, 1, EmptyVolumeScenarios::startEmptyBesideWitnessVoter),
   ROLL_BACK_THREE_HOLDERS_BEFORE_TWO_WITNESSES(
       5, 2, Witness.UNTRUSTED, ObserverScenarios::rollBackThreeHoldersBeforeTwoWitnesses),
@@ -172,7 +174,15 @@ public enum Scenario {
   RETURN_BESIDE_REPLACEMENT(
       5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::returnBesideReplacement),
   RETURN_DURING_PARTITION_OF_REPLACEMENT(
-      5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::returnDuringPartitionOfReplacement),
+      5,
+      1,
+      Witness.UNTRUSTED,
+      script -> ReturningMachineScenarios.returnDuringPartitionOfReplacement(script, false)),
+  RETURN_DURING_PARTITION_WITH_OUTDATED_ADDRESS(
+      5,
+      1,
+      Witness.UNTRUSTED,
+      script -> ReturningMachineScenarios.returnDuringPartitionOfReplacement(script, true)),
   RETURN_DURING_RESTART_OF_REPLACEMENT(
       5, 1, Witness.UNTRUSTED, ReturningMachineScenarios::returnDuringRestartOfReplacement),
   RESTART_ON_REPLACED_VOLUME_BEFORE_KILL(
@@ -199,8 +209,10 @@ public enum Scenario {
   TAKE_OVER_AFTER_RECOVERY_OF_CLONES(
       5, 0, Timing.DEFAULT, SuspensionScenarios::takeOverAfterRecoveryOfClones),
   RETURN_BESIDE_EMPTY_VOTER(5, 1, Timing.DEFAULT, SuspensionScenarios::replaceEmptyVoter),
-  RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER(5, 1, Timing.DEFAULT, SuspensionScenarios::recoverClonesWithWitnessOfTakeover),
-  TAKE_OVER_WITHOUT_VOTER_AND_WITNESS(5, 1, Timing.DEFAULT, SuspensionScenarios::takeOverWithoutVoterAndWitness),
+  RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER(
+      5, 1, Timing.DEFAULT, SuspensionScenarios::recoverClonesWithWitnessOfTakeover),
+  TAKE_OVER_WITHOUT_VOTER_AND_WITNESS(
+      5, 1, Timing.DEFAULT, SuspensionScenarios::takeOverWithoutVoterAndWitness),
   RECOVER_ON_BOTH_SIDES(5, 1, WitnessScenarios::recoverOnBothSides);
 
   /** The value of {@code recovery.trust_witness}. */

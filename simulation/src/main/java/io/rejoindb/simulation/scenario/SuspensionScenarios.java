@@ -93,9 +93,14 @@ final class SuspensionScenarios {
     script.dropMessages((sender, recipient, message) ->
         sender.name().value().equals("C")
             || recipient.name().value().equals("C")
- || (message instanceof Message.WitnessUpdate update && update.position() != null));
+            || (message instanceof Message.WitnessUpdate update && update.position() != null));
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_MEMBERSHIP_APPENDED);
+    // D and E catch up first, so one entry promotes both, and commits without W.
+    script.setDisksHung("B", true);
+    script.settle();
+    script.setDisksHung("B", false);
     script.requireWrite();
-script.dropMessagesAcross(side);
+    script.dropMessagesAcross(side);
     script.requireWrite();
     script.startOn(clones);
     writeOnEverySide(script);

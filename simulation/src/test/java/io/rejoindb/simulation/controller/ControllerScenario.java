@@ -105,6 +105,26 @@ public enum ControllerScenario {
         run.machines.requireConvergence();
       }),
 
+  /** A seat records one former address, which is no longer that of the first machine. */
+  RETURN_ERASED_MACHINE_AFTER_TWO_REPLACEMENTS(
+      Machines.Kind.SYSTEMD,
+      run -> {
+        List<Placement.Machine> spares =
+            Machines.ALL.stream()
+                .filter(machine -> run.machines.listAssignedNames(machine).isEmpty())
+                .toList();
+        run.replaceMemberOfDeadMachine();
+        spares.stream()
+            .filter(machine -> !run.machines.listAssignedNames(machine).isEmpty())
+            .forEach(run.machines::cutPower);
+        run.runFor(SECOND);
+        run.machines.requireConvergence();
+        run.machines.eraseVolumes(getMachine(1));
+        run.machines.bringUp(getMachine(1));
+        run.runFor(20 * SECOND);
+        run.machines.requireConvergence();
+      }),
+
   /** A cut-off machine returns just after the replacement, so its process exits as superseded. */
   RETURN_MACHINE_BEFORE_RETIREMENT(
       Machines.Kind.SYSTEMD,

@@ -55,9 +55,6 @@ class ControllerSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The leader cannot tell it from a new replacement beside a zombie",
-      withExceptions = Violation.class)
   void erasedMachineDoesNotEvictAReplacementOfTheSameName() {
     returnMachineAfterReplacement(true);
   }

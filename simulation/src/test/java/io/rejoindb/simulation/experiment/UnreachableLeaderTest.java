@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.Reachability;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import io.rejoindb.simulation.host.ExitCause;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leads a group of five. */
 class UnreachableLeaderTest {
@@ -21,6 +24,17 @@ class UnreachableLeaderTest {
 
     assertThat(countHandoversAfter(10 * SECOND)).isOne();
     assertThat(group.getLeaderName()).isNotIn("A", standby);
+  }
+
+  @ParameterizedTest(name = "{0} are unreachable")
+  @ValueSource(strings = {"BCD", "BCE", "BDE", "CDE"})
+  void reachableMemberWinsTheElection(String names) {
+    setUnreachable(names);
+    // The leader fails before it can name another standby.
+    group.getProcess("A").crash(ExitCause.KILLED);
+
+    assertThat(countHandoversAfter(5 * SECOND)).isZero();
+    assertThat(names).doesNotContain(group.getLeaderName());
   }
 
   @Test

@@ -22,7 +22,7 @@ class ControllerMutationTest {
           the fault bound is ignored ~ RESTORE_ONE_OF_THREE_FENCED ~ RecoveryRules ~ damaged.size() > maxDamagedCount ~ false ~ AcknowledgedWritesSurvive
           a declaration reaches a later process ~ DELAY_DECLARATIONS_PAST_RESTORE ~ RecoveryRules ~ recipient.report().generation() ~ null ~ AcknowledgedWritesSurvive
           the inventory precedes the status ~ REUSE_FENCED_MACHINE_DURING_ROUND ~ core.Controller ~ site.observeGroups(views -> { views.forEach(fencedGenerations::recordSeats); if (needsInventory(views)) { site.listInventory(inventory -> ~ site.listInventory(inventory -> { if (true) { site.observeGroups(views -> ~ AcknowledgedWritesSurvive
-          a replacement keeps its name ~ RETURN_REPLACED_MACHINE_ERASED ~ ReplacementRules ~ seat.isFenced() || settings.keepsNames() ~ true ~ NoEviction
+          a replacement keeps its name ~ RETURN_ERASED_MACHINE_AFTER_TWO_REPLACEMENTS ~ ReplacementRules ~ seat.isFenced() || settings.keepsNames() ~ true ~ NoEviction
           a replaced name stays listed ~ CUT_POWER_AFTER_REPLACEMENT ~ RetirementRules ~ group.hasSeat(name) ~ true ~ Convergence
           a status precedes the death of a spare ~ CUT_POWER_OF_REPLACEMENT_DURING_ROUND ~ RetirementRules ~ && isUnlikelyToGetSeat(group, name, machine) ~ && true ~ Script
           a name on a running machine stays listed ~ RETURN_MACHINE_BEFORE_RETIREMENT ~ RetirementRules ~ isReplaced(group, name) && ~ false && ~ Convergence

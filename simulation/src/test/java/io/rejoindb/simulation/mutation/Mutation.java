@@ -245,14 +245,18 @@ enum Mutation {
           "RecoveryConditions",
           "unseenCount <= countTrustedWitnesses(evidence)",
           "unseenCount <= evidence.countMatchingWitnessVoters()")),
+  /** The auxiliary patch stands for an operator who sets the trust after the removal. */
+  REMOVED_WITNESS_VOUCHES_FOR_VOLUME(
+      Scenario.START_EMPTY_BESIDE_REMOVED_WITNESS,
+      List.of(new Patch("Announcer", "timing.trustsWitness()", "true")),
+      new Patch("Evidence", "&& !seat.removable()", "")),
   CLONES_SKIP_SUSPENDED_MEMBERS(
       Scenario.CLONE_VOTERS_BESIDE_TAKEOVER,
-      new Patch(
-          "SuspendedSeats",
-          "MIN_RUNNING_VOTER_COUNT = 2", "MIN_RUNNING_VOTER_COUNT = 0")),
+      new Patch("SuspendedSeats", "MIN_RUNNING_VOTER_COUNT = 2", "MIN_RUNNING_VOTER_COUNT = 0")),
   PREPARED_WITNESS_COUNTS_AS_RUNNING(
       Scenario.RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER,
-      new Patch("SuspendedSeats", "!seat.isWitness() || hasUnchangedGeneration(evidence, seat)", "true")),
+      new Patch(
+          "SuspendedSeats", "!seat.isWitness() || hasUnchangedGeneration(evidence, seat)", "true")),
   TAKEOVER_LACKS_TWO_VOTERS(
       Scenario.TAKE_OVER_WITHOUT_VOTER_AND_WITNESS,
       new Patch("SuspendedSeats", "failedVoters.size() == 1", "true")),

@@ -124,7 +124,7 @@ class MutationTest {
     "DELAY_LEADER_AFTER_NEEDLESS_CHANGE, consensus.member.DataMember, campaign.requestHandover();, ''",
     "RETURN_BESIDE_REPLACEMENT, consensus.membership.Admission, '&& !replacedVolumes.isDeferred(progress, seat)', ''",
     "RETURN_BESIDE_REPLACEMENT, consensus.membership.ReplacedVolumes, 'messenger.send(peer, new Message.Dismissal(seat));', ''",
-    "RETURN_DURING_PARTITION_OF_REPLACEMENT, consensus.state.PeerTable, departedReports.get(seat.name()), (Report) null",
+    "RETURN_DURING_PARTITION_WITH_OUTDATED_ADDRESS, consensus.state.PeerTable, departedReports.get(seat.name()), (Report) null",
     "RESTART_ON_REPLACED_VOLUME_BEFORE_KILL, consensus.membership.ReplacedVolumes, timers.getTiming().absenceTimeout(), 1",
     "RESTART_ON_REPLACED_VOLUME_AT_SAME_ADDRESS, consensus.membership.ReplacedVolumes, newcomer.address().equals(seat.address()), false",
     "RESTART_JUST_AFTER_ZONE_LOSS, consensus.rejoin.ShutdownBarrier, silentNames.isEmpty(), true",

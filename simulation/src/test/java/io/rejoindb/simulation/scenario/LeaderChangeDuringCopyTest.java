@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** E copies a snapshot, while the group writes more than its ordinary log retention. */
 class LeaderChangeDuringCopyTest {
@@ -55,9 +54,6 @@ class LeaderChangeDuringCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the leader and the source retain the log after a snapshot",
-      withExceptions = AssertionError.class)
   void memberCopiesOneSnapshotDespiteALeaderChange() {
     script.transferLeadership(sourceNames.contains("B") ? "C" : "B");
 

@@ -8,16 +8,20 @@ import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.control.Scheduler;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
+import io.rejoindb.simulation.host.SimulatedVolume;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A replaced volume boots at its former address, and sets its data aside. */
+/** A replaced volume boots at its former address. */
 class ReturningVolumeTest {
   private final Group group =
       Group.create(
@@ -34,9 +38,6 @@ class ReturningVolumeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A volume gets a new join position with the forced history",
-      withExceptions = AssertionError.class)
   void volumeOfAReplacedHistoryDoesNotEvictItsReplacement() {
     ReplicaProcess lost = script.listProcesses("B").getFirst();
     script.cutPower("BC");
@@ -53,9 +54,6 @@ class ReturningVolumeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A volume gets a new join position after it has set corrupt data aside",
-      withExceptions = AssertionError.class)
   void corruptVolumeDoesNotEvictItsReplacement() {
     ReplicaProcess lost = script.listProcesses("B").getFirst();
     script.cutPower("B");
@@ -70,15 +68,72 @@ class ReturningVolumeTest {
     assertKeepsRunning(replacement);
   }
 
+  @ParameterizedTest(name = "erased: {0}, the replacement restarts: {1}")
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void machineAtTheFormerAddressDoesNotEvictItsReplacement(boolean isErased, boolean restarts) {
+    ReplicaProcess lost = script.listProcesses("B").getFirst();
+    script.cutPower("B");
+    startReplacement(
+        lost,
+        isErased ? group.cluster().createVolume() : group.cluster().copyVolume(lost.getVolume()));
+    script.requireConvergence();
+
+    ReplicaProcess returned =
+        group
+            .cluster()
+            .startProcess(
+                lost.getMember(),
+                isErased ? group.cluster().createVolume() : lost.getVolume(),
+                lost.getAddress());
+    script.settle();
+    if (restarts) {
+      script.listProcesses("B").getFirst().crash(ExitCause.KILLED);
+      group.environment().loop().runFor(SECOND);
+      script.restart("B");
+    }
+
+    assertKeepsRunning(script.listProcesses("B").getFirst());
+    assertThat(returned.isRunning()).as("the returned process runs").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A seat records only one former address",
+      withExceptions = AssertionError.class)
+  void machineDoesNotEvictItsSecondReplacement() {
+    ReplicaProcess lost = script.listProcesses("B").getFirst();
+    script.cutPower("B");
+    ReplicaProcess first = startReplacement(lost);
+    script.requireConvergence();
+    script.cutPower("B");
+    ReplicaProcess second =
+        startReplacement(lost, group.cluster().createVolume(), first.getAddress());
+    script.requireConvergence();
+
+    group
+        .cluster()
+        .startProcess(lost.getMember(), group.cluster().createVolume(), lost.getAddress());
+
+    assertKeepsRunning(second);
+  }
+
   private ReplicaProcess startReplacement(ReplicaProcess lost) {
+    return startReplacement(lost, group.cluster().createVolume());
+  }
+
+  private ReplicaProcess startReplacement(ReplicaProcess lost, SimulatedVolume volume) {
+    return startReplacement(lost, volume, lost.getAddress());
+  }
+
+  private ReplicaProcess startReplacement(
+      ReplicaProcess lost, SimulatedVolume volume, Address lastAddress) {
     Scheduler scheduler = group.scheduler();
     Address address =
         Stream.generate(scheduler::drawFreeAddress)
-            .filter(free -> !free.equals(lost.getAddress()))
+            .filter(free -> !free.equals(lost.getAddress()) && !free.equals(lastAddress))
             .findFirst()
             .orElseThrow();
-    ReplicaProcess replacement =
-        scheduler.start(lost.getMember(), group.cluster().createVolume(), address);
+    ReplicaProcess replacement = scheduler.start(lost.getMember(), volume, address);
     scheduler.publishAddress(lost.getMember());
     return replacement;
   }

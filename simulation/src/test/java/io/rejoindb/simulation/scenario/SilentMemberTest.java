@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Timing;
+import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group with the default timeouts, of which a process or a disk stays silent. */
@@ -24,9 +27,6 @@ class SilentMemberTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each shutdown barrier counts the other stopping process as a voter",
-      withExceptions = AssertionError.class)
   void groupSurvivesSimultaneousPlannedStops() {
     assertThat(writeAfterPlannedStops(0)).isTrue();
   }
@@ -81,20 +81,33 @@ class SilentMemberTest {
     assertThat(script.tryWrite()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only writes to a volume are timed, and an idle leader has none",
-      withExceptions = AssertionError.class)
-  void leaderWithAHungDiskHandsOverUnderReads() {
+  @ParameterizedTest(name = "writes hang too: {0}")
+  @ValueSource(booleans = {true, false})
+  void leaderWithAHungDiskHandsOverUnderReads(boolean areWritesHung) {
     Script script = createGroup(5);
-    script.setDisksHung("A", true);
+    script.setDisksHung("A", areWritesHung);
     ReplicaProcess leader = script.listProcesses("A").getFirst();
-    for (int second = 0; second < 30 && leader.getCore().getSession() != null; second++) {
-      script.submitRead(leader);
-      environment.loop().runFor(SECOND);
-    }
+
+    leader.getCore().getStorage().blockRead();
+    environment.loop().runFor(6 * SECOND);
 
     assertThat(leader.getCore().getSession()).as("the session of A").isNull();
+    script.requireWrite();
+  }
+
+  @Test
+  void memberReportsADiskThatHangsDuringACopy() {
+    Script script = createGroup(5);
+    script.requireCompaction();
+    script.cutPower("E");
+    script.startEmpty("E");
+    script.listProcesses("E").getFirst().setImageDelay(60 * SECOND);
+    script.requireEvent(ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED);
+    script.settle();
+
+    script.setDisksHung("E", true);
+
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
   }
 
   /** Stops a follower and, after {@code interval}, the witness, and restarts both. */

@@ -9,6 +9,7 @@ import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
@@ -126,9 +127,32 @@ class ZoneOutageTest {
     assertWriteWithinASecond();
   }
 
+  @ParameterizedTest(name = "{0}, {1} s into the outage")
+  @CsvSource({"stop, 5", "pause, 5", "hang, 5", "stop, 400"})
+  void threeVotersGoOnWithoutTheirWitness(String fault, long outageSeconds) {
+    script.createGroup("A");
+    script.activateLatestFormat();
+    script.partition("DE");
+    environment.loop().runFor(outageSeconds * SECOND);
+    ReplicaProcess witness = script.listProcesses("W").getFirst();
+
+    switch (fault) {
+      case "stop" -> witness.stop(SECOND / 10);
+      case "pause" -> witness.pause();
+      default -> witness.setDiskHung(true);
+    }
+    environment.loop().runFor(SECOND / 5);
+
+    script.requireWrite();
+    restartAndWrite("ABC");
+    witness.setDiskHung(false);
+    script.cutPower("W");
+    script.requireConvergence();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Only four data voters can make the witness absent",
+      value = "A recovery gives the witness the witness delay to return",
       withExceptions = AssertionError.class)
   void threeVotersServeWhileTheirWitnessRestarts() {
     stopDuringOutage("DE", "W");

@@ -94,6 +94,14 @@ public interface StateStore extends Closeable {
     return firstIndex;
   }
 
+  /**
+   * Returns for how long earlier calls have seen one read of a row pending, or 0. It does not
+   * block, and may run during and after {@link #close}.
+   */
+  default long measureBlockedReadNanos() {
+    return 0;
+  }
+
   /** Returns roughly the size of a checkpoint. */
   long getSizeBytes() throws IOException;
 

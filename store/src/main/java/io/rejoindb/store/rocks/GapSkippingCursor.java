@@ -19,6 +19,7 @@ final class GapSkippingCursor implements RowCursor {
 
   private final RocksDB database;
   private final GapIndex gaps;
+  private final ReadWatchdog watchdog;
   private final @Nullable Snapshot snapshot;
   private final long sequence;
   private final ScanOrder order;
@@ -33,11 +34,13 @@ final class GapSkippingCursor implements RowCursor {
   GapSkippingCursor(
       RocksDB database,
       GapIndex gaps,
+      ReadWatchdog watchdog,
       @Nullable Snapshot snapshot,
       RowRange range,
       ScanOrder order) {
     this.database = database;
     this.gaps = gaps;
+    this.watchdog = watchdog;
     this.snapshot = snapshot;
     this.order = order;
     sequence = snapshot == null ? Long.MAX_VALUE : snapshot.getSequenceNumber();
@@ -78,9 +81,18 @@ final class GapSkippingCursor implements RowCursor {
   }
 
   private boolean advanceIn(RocksCursor cursor) {
-    boolean hasRow = cursor.advance();
+    boolean hasRow = isUnlimited ? cursor.advance() : advanceWithWatchdog(cursor);
     key = hasRow ? cursor.getKey() : key;
     return hasRow;
+  }
+
+  private boolean advanceWithWatchdog(RocksCursor cursor) {
+    ReadWatchdog.Reader reader = watchdog.beginRead();
+    try {
+      return cursor.advance();
+    } finally {
+      reader.endRead();
+    }
   }
 
   private RocksCursor reopen(RowRange range, int maxSkippedCount) {

@@ -106,7 +106,7 @@ public final class RocksStateStore implements StateStore, RowStore {
     this.database = database;
     this.options = options;
     this.appliedRow = appliedRow;
-    source = new RowSource(database, cache, new GapIndex(database));
+    source = new RowSource(database, cache, new GapIndex(database), new ReadWatchdog());
     writer = new BatchWriter(database);
     this.listener = listener;
     digests = new DigestRegistry(database, this, listener);
@@ -343,6 +343,11 @@ public final class RocksStateStore implements StateStore, RowStore {
   @Override
   public boolean isClosing() {
     return isClosing;
+  }
+
+  @Override
+  public long measureBlockedReadNanos() {
+    return source.watchdog().measureBlockedNanos(System.nanoTime());
   }
 
   @Override

@@ -18,7 +18,7 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /** RocksDB with the two structures that speed up reading it. */
-record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
+record RowSource(RocksDB database, RowCache cache, GapIndex gaps, ReadWatchdog watchdog) {
   /** Holds a chunk, or a record that is not in chunks. */
   private static final ThreadLocal<byte[]> VALUE_BUFFER =
       ThreadLocal.withInitial(() -> new byte[129 << 10]);
@@ -38,7 +38,7 @@ record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
       ReadOptions options, RowKey key, IntConsumer lengthCheck) {
     try {
       byte[] buffer = VALUE_BUFFER.get();
-      int length = database.get(options, key.bytes(), buffer);
+      int length = readInto(buffer, options, key);
       if (length <= buffer.length) {
         return length == RocksDB.NOT_FOUND ? null : Arrays.copyOf(buffer, length);
       }
@@ -49,7 +49,17 @@ record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
     }
   }
 
+  private int readInto(byte[] buffer, ReadOptions options, RowKey key) throws RocksDBException {
+    ReadWatchdog.Reader reader = watchdog.beginRead();
+    try {
+      return database.get(options, key.bytes(), buffer);
+    } finally {
+      reader.endRead();
+    }
+  }
+
   private byte @Nullable [] readStoredValue(ReadOptions options, RowKey key) {
+    ReadWatchdog.Reader reader = watchdog.beginRead();
     try {
       return database.get(options, key.bytes());
     } catch (RocksDBException failure) {
@@ -57,12 +67,14 @@ record RowSource(RocksDB database, RowCache cache, GapIndex gaps) {
         throw new CacheMissException();
       }
       throw RocksFailures.translateUnchecked(failure);
+    } finally {
+      reader.endRead();
     }
   }
 
   /** Opens a scan of {@code snapshot}, or of the latest state if that is null. */
   RowCursor openCursor(@Nullable Snapshot snapshot, RowRange range, ScanOrder order) {
-    return new GapSkippingCursor(database, gaps, snapshot, range, order);
+    return new GapSkippingCursor(database, gaps, watchdog, snapshot, range, order);
   }
 
   /** Writes an encoded batch whose changes start at {@code offset}. Only one thread may write. */
