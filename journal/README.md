@@ -94,6 +94,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [stock-clients](stock-clients.md): Stock clients in failures and handovers
 - [client-connections](client-connections.md): The server's side of client connections
 - [client-profiles](client-profiles.md): When a direct client may write again after a refusal
+- [library-faults](library-faults.md): Wrong answers with stock libraries that no server can prevent, and the remedies tried
 - [connection-storms](connection-storms.md): TLS reconnections, dead clients, stops and overloads with thousands of connections
 - [peer-connections](peer-connections.md): Connections between processes that share names
 - [congested-disks](congested-disks.md): Batches for one follower, paced writes and the inode's write on a shared disk

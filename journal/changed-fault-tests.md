@@ -760,3 +760,10 @@ The tests of `PointInTimeRestoreTest` that need a gap now also restart the leade
 - For the same reason, the mutant of `departedReports` now runs in `RETURN_DURING_PARTITION_WITH_OUTDATED_ADDRESS`, where only the join position protects the replacement.
 - `MembershipMovesOneStep` now allows a recovery to make a removable witness absent beside a bare majority of voters, which is [the new rule](witness-removal.md).
 - The mutant `CLONES_SKIP_SUSPENDED_MEMBERS` patches the new form of the same condition.
+
+## The order of waiters
+
+The check of `BLOCKING` required service within 400 ms and in order, even if one push took most of that on the seed's slow disks, or a leader handed over. See [the seeds](simulation-findings.md#open-seeds).
+The 400 ms stay. During the check, disks take at most 20 ms. A round that fails while a leader changes must still serve every waiter, and is repeated, at most twice. A round without a change must pass.
+
+`ReroutingAnnouncementTest.reelectedLeaderAnnouncesNothing` now starts from the preceding term: after a gap, another member may have led.

@@ -6,9 +6,11 @@
 
 **Cause.** ioredis resends each redirected command by itself, and chooses its node again. A write goes to the new leader. A read goes to a follower, and reaches the leader one `ASK` later.
 
-**Rejected, untried.** `ASK` instead of `MOVED` would send the read straight to the leader. But the leader's connection does not show the setting, so every ioredis client would risk the [unhandled rejection](ioredis-ask-chain-ends-process.md) in each leader change.
-The [slot map without followers](replica-read-sees-later-write.md) that redis-py gets relies on its use of a slot's first entry.
+**Fix.** ioredis 6.2 gets the [slot map without followers](node-redis-replica-pipeline-gets-ask.md) of node-redis. It too routes by a range's last entry, and keeps a connection to each node of any entry. With one node for a slot, `scaleReads` chooses the leader.
+An earlier reading had dismissed that, because it looked only at redis-py's order of the entries.
 
-**Remedy.** Leave `scaleReads` off. It gains nothing, since the leader answers every read.
+**Rejected, untried.** `ASK` instead of `MOVED` would send the read straight to the leader, but every ioredis client would risk the [unhandled rejection](ioredis-ask-chain-ends-process.md) in each leader change.
 
-**Test.** `StockClientsTest.ioredisPipelineKeepsItsOrderWithReplicaReadsInALeaderChange` is expected to fail.
+**Cost.** Each group's first range is listed twice. Earlier versions of the library get the usual map.
+
+**Test.** `StockClientsTest.ioredisPipelineKeepsItsOrderWithReplicaReadsInALeaderChange`.

@@ -18,3 +18,7 @@ Jedis follows no `ASK` there either. Relaying `SCAN` to the leader would cure th
 **How to avoid it.** In redis-py, repeat the call. In Jedis, scan each primary through a connection of its own, and send a command with a key to refresh the slot map.
 
 **Test.** `StockClientsTest.jedisScansTheCluster` and `redisPyScansTheClusterAfterALeaderChange`, which are expected to fail.
+
+**Outcome.** A follower now relays Jedis's `SCAN` to its leader, as a `RelayedRead`, and `jedisScansTheCluster` passes. `scanIteration` returns each key once for each member, which `SCAN` permits.
+An empty page from a follower would avoid that, but would omit the group if the leadership passed to a member that was already visited. A pattern with a hash tag still gets `MOVED`.
+The other commands and libraries keep the exception: a client that lists two members as primaries would sum both answers.

@@ -51,3 +51,9 @@ A leader without an earlier view now makes the announcement, unless no member ha
 Exempting a new group by its term was rejected on paper, since a split vote would refuse `KEYS` in a new cluster. Comparing the addresses of the stored membership would need a sample from before the recovery.
 The same reading found that a member inherited nothing from its own earlier term, so its own new address was not announced. It now inherits that view too.
 The tests are `StockClientsTest.lettuceSendsALegacyKeysCommandForAClusterAtNewAddressesToNoOtherGroup` and `ReroutingAnnouncementTest`, whose case of an outdated view is expected to fail.
+
+**Fifth outcome.** Each new leader makes the announcement, unless it has itself led in the preceding term, and that case passes. It costs Lettuce its `KEYS` for a minute after any other group's leader change, also a planned one.
+Announcing only after a gap in the terms was rejected: the known view can be an early one of the preceding term.
+
+An independent reading found that one key on the default connection, as in a custom command whose key the application has not marked, ended that connection's refusals for good.
+It now stays the default connection once `CLUSTER MYID` has preceded its first key (`LibraryRoutingTest.keyOnTheDefaultConnectionOfLettuceDoesNotEndItsRefusals`).

@@ -6,6 +6,9 @@
 
 **Cause.** A waiter is only woken by the push's commit, and then pops like any other client.
 
-**Open.** No fix has been tried yet. The leader could [reserve as many elements as there are waiters](../streams-and-blocking.md).
+**Open.** Two designs were examined, and neither was built:
+
+- [Reserving elements for the waiters](../streams-and-blocking.md) makes a new pop reply nil while the list has an element. If the waiter then disconnects, that reply was wrong.
+- Holding the new pop until the waiters have popped is linearizable. But the leader must tell a waiter's attempt from a new pop, which a gateway of 0.3.0 does not show, and a paused gateway would delay every pop of its keys by the waiter's lease of 3 s.
 
 **Test.** `PipelineOrderTest.popBehindAPushDoesNotPassABlockedClient`, expected to fail.

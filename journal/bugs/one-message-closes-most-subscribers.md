@@ -6,6 +6,8 @@
 
 **Cause.** All subscribers share the encoded message, but each `PushQueue` reserves its full size, and closes if that fails.
 
-**Open.** No fix has been tried yet. A shared message should be reserved once, with a reference count, and each subscriber's backlog limited separately.
+**Fix.** A `PushMessage` counts its references, and is reserved once while it has any. A queue reserves only its references. The size of its backlog is still limited by a connection's share, so a subscriber that falls behind is closed as before.
 
-**Test.** `PushQueueTest.sharedMessageOverflowsNoEmptyQueue`, expected to fail.
+**Cost.** An uncontended lock for each subscriber and message; not measured. A connection's memory in `CLIENT LIST` omits its unsent messages.
+
+**Tests.** `PushQueueTest.sharedMessageOverflowsNoEmptyQueue` and `backlogsOfDistinctMessagesStayWithinTheBudget`.

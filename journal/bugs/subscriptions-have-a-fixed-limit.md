@@ -6,6 +6,8 @@
 
 **Cause.** `Subscriptions` reserves from the connection's account for requests, which is capped at 8 MiB.
 
-**Open.** No fix has been tried yet. Subscriptions need an account that grows with the memory for clients, and a permanent refusal should be an `ERR`.
+**Fix.** Beyond 64 KiB, subscriptions use an account that only the pool limits. One connection may take a third of the pool, which is about 200,000 of Celery's channels at 2 GiB. Beyond that the error is `ERR`, since no retry helps.
 
-**Test.** `GatewayCommandsTest.connectionSubscribesTo25000Channels`, expected to fail.
+**Cost.** One subscriber can take that much from the other clients.
+
+**Test.** `GatewayCommandsTest.connectionSubscribesTo25000Channels`.

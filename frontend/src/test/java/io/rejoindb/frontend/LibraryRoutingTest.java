@@ -36,6 +36,16 @@ class LibraryRoutingTest extends FrontendTestBase {
     assertThat(client.call("GET b")).isEqualTo("1");
   }
 
+  /** Lettuce sends a custom command there if the application has not marked its key. */
+  @Test
+  void keyOnTheDefaultConnectionOfLettuceDoesNotEndItsRefusals() throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME Lettuce", "CLUSTER MYID");
+
+    assertThat(client.call("RJ.ONCE b token INCR b")).isEqualTo("1");
+    assertThat(client.call("DBSIZE")).startsWith("-ERR Lettuce's default connection");
+  }
+
   @Test
   void publishesForTheClusterClientsOfLettuceAndRedisPy() throws IOException {
     startLeader();
@@ -70,9 +80,9 @@ class LibraryRoutingTest extends FrontendTestBase {
   @CsvSource({
     "redis-py, 7.4.0, READONLY, '[1, 3, 1, 3]'",
     "redis-py, 7.4.0, READWRITE, '[3, 3]'",
-    "redis-py, 5.0.8, READONLY, '[3, 3]'",
+    "redis-py, 5.0.8, READONLY, '[1, 3, 1, 3]'",
     "node-redis, 6.4.0, READWRITE, '[3, 1, 3, 1]'",
-    "ioredis, 6.2.0, READONLY, '[3, 3]'"
+    "ioredis, 6.2.0, READWRITE, '[3, 1, 3, 1]'"
   })
   void givesRedisPyNoFollowerToReadFrom(
       String libraryName, String version, String modeCommand, String expectedNodeCounts)
@@ -85,9 +95,6 @@ class LibraryRoutingTest extends FrontendTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Before 5.1, redis-py ignores the nodes of a repeated range",
-      withExceptions = AssertionError.class)
   void givesEarlierRedisPyNoFollowerToReadFrom() throws IOException {
     startLeader();
     client.callAll("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 5.0.8", "READONLY");

@@ -10,6 +10,8 @@ import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.session.Credential;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.PushMessage;
+import io.rejoindb.platform.memory.MemoryBudget;
+import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
@@ -32,6 +34,11 @@ final class Subscriptions {
   /** The entries of a name here and in the hub. */
   private static final int NAME_OVERHEAD_BYTES = 384;
 
+  private static final int MAX_REQUEST_ACCOUNT_BYTES = 64 << 10;
+
+  /** An account that grows in steps gets at most three eighths of the pool. */
+  private static final int POOL_DIVISOR = 3;
+
   private static final Reply NO_REPLY = new Reply.PreEncoded(new byte[0], new byte[0]);
   private static final Set<String> RESP2_COMMANDS =
       Set.of(
@@ -46,7 +53,12 @@ final class Subscriptions {
 
   private final Connection connection;
   private final MessageHub hub;
+  private final MemoryBudget budget;
+
+  /** Covers the first names, which can use the allowance for requests. */
   private final Reservation reservation;
+
+  private final Reservation furtherReservation;
   private final Map<SubscriptionKind, Set<String>> namesByKind =
       new EnumMap<>(SubscriptionKind.class);
   private volatile boolean isClosed;
@@ -58,6 +70,8 @@ final class Subscriptions {
     this.connection = connection;
     this.hub = hub;
     reservation = connection.getSession().getMemory().requests().createReservation();
+    budget = connection.getContext().memoryBudget();
+    furtherReservation = budget.openAccount(MemoryUse.SUBSCRIPTIONS).createReservation();
     for (SubscriptionKind kind : SubscriptionKind.values()) {
       namesByKind.put(kind, new LinkedHashSet<>());
     }
@@ -92,6 +106,7 @@ final class Subscriptions {
       isClosed = true;
     }
     reservation.release();
+    furtherReservation.release();
     hub.removeSubscriber(this);
   }
 
@@ -137,7 +152,12 @@ final class Subscriptions {
             .filter(name -> !names.contains(name))
             .mapToLong(Subscriptions::getSizeBytes)
             .sum();
-    if (!reservation.tryResize(reservation.getBytes() + addedBytes)) {
+    long maxBytes = budget.getLimitBytes() / POOL_DIVISOR;
+    if (getReservedBytes() + addedBytes > maxBytes) {
+      return Exchange.ofReply(
+          Reply.error("ERR the subscriptions of this connection exceed " + maxBytes + " bytes"));
+    }
+    if (!tryResize(getReservedBytes() + addedBytes)) {
       return Exchange.ofReply(OverloadErrors.createError("no memory is left for subscriptions"));
     }
     List<Change> changes = new ArrayList<>();
@@ -156,7 +176,7 @@ final class Subscriptions {
     List<Change> changes = new ArrayList<>();
     for (String name : words.isEmpty() ? List.copyOf(names) : decodeNames(words)) {
       if (names.remove(name)) {
-        reservation.forceResize(reservation.getBytes() - getSizeBytes(name));
+        var _ = tryResize(getReservedBytes() - getSizeBytes(name));
       }
       changes.add(createChange(kind, "unsubscribe", name));
     }
@@ -165,6 +185,21 @@ final class Subscriptions {
     }
     return Exchange.ofBarrier(
         () -> hub.removeSubscriptions(this, kind, changes).thenApply(_ -> NO_REPLY));
+  }
+
+  private long getReservedBytes() {
+    return reservation.getBytes() + furtherReservation.getBytes();
+  }
+
+  /** Shrinking always succeeds. A failure changes nothing. */
+  private boolean tryResize(long bytes) {
+    long previousBytes = reservation.getBytes();
+    long firstBytes = Math.min(bytes, MAX_REQUEST_ACCOUNT_BYTES);
+    if (reservation.tryResize(firstBytes) && furtherReservation.tryResize(bytes - firstBytes)) {
+      return true;
+    }
+    reservation.forceResize(previousBytes);
+    return false;
   }
 
   /** The names are recorded as if the subscription had succeeded. */

@@ -327,6 +327,11 @@ public final class GossipAgent implements OutsideWatermarks {
     if (known != null) {
       if (!known.term().equals(status.term()) || !known.leader().equals(topology.getSelf())) {
         lostLeaderTracker.inheritView(known);
+        if (!known.leader().equals(topology.getSelf())
+            || known.term().value() + 1 != status.term().value()) {
+          // Another member may have led, and gossip may have withheld its last view.
+          lostLeaderTracker.inheritUnknownView();
+        }
       }
       lostLeaderTracker.checkAddresses(known.members(), members);
     } else if (status.hasRestartedMember()) {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a new leader's view announces that Lettuce may reroute commands. */
 class ReroutingAnnouncementTest {
@@ -47,7 +46,7 @@ class ReroutingAnnouncementTest {
 
   @Test
   void reelectedLeaderAnnouncesNothing() {
-    mergeView(new Term(1), leader.topology.getSelf());
+    mergeView(new Term(2), leader.topology.getSelf());
 
     startServing(2);
 
@@ -64,9 +63,6 @@ class ReroutingAnnouncementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leader cannot tell that gossip has withheld its predecessor's last view",
-      withExceptions = AssertionError.class)
   void leaderWithAnOutdatedViewContinuesTheAnnouncement() {
     MemberAddress predecessor = replicas.get(1).topology.getSelf();
     mergeView(new Term(1), predecessor);

@@ -65,9 +65,6 @@ class StockClientsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "followers redirect commands without a key",
-      withExceptions = JedisMovedDataException.class)
   void jedisScansTheCluster() throws Exception {
     Address seed = getAddresses(startCluster()).getFirst();
     var seeds = Set.of(new HostAndPort(seed.host(), seed.port()));
@@ -312,9 +309,6 @@ class StockClientsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the library resends a redirected read to a follower, and a write to the leader",
-      withExceptions = AssertionError.class)
   void ioredisPipelineKeepsItsOrderWithReplicaReadsInALeaderChange() throws Exception {
     LocalCluster cluster = startStableCluster();
     String seed = getAddresses(cluster).getFirst().toString();

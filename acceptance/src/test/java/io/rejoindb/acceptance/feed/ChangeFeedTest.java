@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ChangeFeedTest {
@@ -230,9 +229,6 @@ class ChangeFeedTest {
 
   /** redis-py and node-redis follow {@code ASK} only to a node of {@code CLUSTER SLOTS}. */
   @Test
-  @ExpectedToFail(
-      value = "the cursor is redirected to a group that CLUSTER SLOTS omits",
-      withExceptions = AssertionError.class)
   void ownerOfTheKeyAnswersTheCursorOfAnEmptiedGroup() throws Exception {
     LocalCluster cluster = startCluster(2, Clusters.STABLE_LEADER);
     String cursor =

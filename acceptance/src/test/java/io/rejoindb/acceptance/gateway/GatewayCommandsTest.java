@@ -201,9 +201,6 @@ class GatewayCommandsTest {
 
   /** Celery subscribes to one channel for each task of a group. */
   @Test
-  @ExpectedToFail(
-      value = "Subscriptions share the fixed 8 MiB of a connection's requests",
-      withExceptions = AssertionError.class)
   void connectionSubscribesTo25000Channels() throws Exception {
     TextConnection client = connect(startCluster().startGateway());
 

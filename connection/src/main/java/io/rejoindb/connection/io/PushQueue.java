@@ -2,13 +2,22 @@ package io.rejoindb.connection.io;
 
 import io.rejoindb.connection.session.PushMessage;
 import io.rejoindb.platform.memory.MemoryAccount;
+import io.rejoindb.platform.memory.MemoryUse;
 import io.rejoindb.platform.memory.Reservation;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The push messages of one connection that are not encoded yet. Thread-safe. */
+/**
+ * The push messages of one connection that are not encoded yet. Its account reserves only the
+ * references, but its share limits the size of the messages. Thread-safe.
+ */
 public final class PushQueue {
+  /** An element of {@link #messages}, with its spare capacity. */
+  private static final int REFERENCE_BYTES = 16;
+
+  private final MemoryAccount account;
   private final Reservation reservation;
+  private long backlogBytes;
   private final ArrayDeque<PushMessage> messages = new ArrayDeque<>(0);
   private volatile boolean isEmpty = true;
   private volatile boolean hasOverflowed;
@@ -24,6 +33,7 @@ public final class PushQueue {
   }
 
   public PushQueue(MemoryAccount account) {
+    this.account = account;
     reservation = account.createReservation();
   }
 
@@ -31,10 +41,13 @@ public final class PushQueue {
     if (isClosed) {
       return Result.REFUSED;
     }
-    if (!reservation.tryResize(reservation.getBytes() + message.getSizeBytes())) {
+    if (!account.isWithinShare(backlogBytes + message.getSizeBytes())
+        || !reservation.tryResize(reservation.getBytes() + REFERENCE_BYTES)) {
       markOverflowed();
       return Result.NEEDS_PASS;
     }
+    message.retain(account);
+    backlogBytes += message.getSizeBytes();
     messages.add(message);
     isEmpty = false;
     return messages.size() == 1 ? Result.NEEDS_PASS : Result.QUEUED;
@@ -55,12 +68,18 @@ public final class PushQueue {
   public synchronized void close() {
     isClosed = true;
     isEmpty = true;
+    messages.forEach(PushMessage::release);
     messages.clear();
+    backlogBytes = 0;
     reservation.release();
   }
 
   public boolean isEmpty() {
     return isEmpty;
+  }
+
+  synchronized boolean exceedsAllowance() {
+    return backlogBytes > MemoryUse.REPLIES.getAllowanceBytes();
   }
 
   /** Returns the oldest message, which stays reserved until {@link #removeFirst}. */
@@ -71,7 +90,9 @@ public final class PushQueue {
   synchronized void removeFirst() {
     PushMessage message = messages.poll();
     if (message != null) {
-      reservation.forceResize(reservation.getBytes() - message.getSizeBytes());
+      reservation.forceResize(reservation.getBytes() - REFERENCE_BYTES);
+      backlogBytes -= message.getSizeBytes();
+      message.release();
       isEmpty = messages.isEmpty();
     }
   }

@@ -112,6 +112,11 @@ public final class ReplyWriter implements PendingReplies {
     return !exchanges.isEmpty() && exchanges.getLast().isPendingBarrier();
   }
 
+  /** Returns whether unsent pushes keep memory of the pool, which no account of theirs shows. */
+  boolean hasPushBacklog() {
+    return pushes.exceedsAllowance();
+  }
+
   public boolean hasStreamedReply() {
     return exchanges.stream()
         .anyMatch(each -> each instanceof RequestExchange request && request.hasStreamedReply());
@@ -189,7 +194,7 @@ public final class ReplyWriter implements PendingReplies {
         if (message == null) {
           break;
         }
-        encoder.startReply(message.encoded(), pushVersion);
+        encoder.startReply(message.getEncoded(), pushVersion);
         isPushStarted = true;
       }
       if (!tryEncodeSlice()) {

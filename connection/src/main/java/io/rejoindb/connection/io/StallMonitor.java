@@ -60,7 +60,8 @@ public final class StallMonitor {
       return false;
     }
     boolean isWaitingForClient = !output.isEmpty() || writer.getQueuedCount() == 0;
-    boolean holdsMemory = isWaitingForClient && session.getMemory().exceedsAllowance();
+    boolean holdsMemory =
+        isWaitingForClient && (session.getMemory().exceedsAllowance() || writer.hasPushBacklog());
     blockingCheckCount =
         holdsMemory && session.getMemory().isBlockingOthers() ? blockingCheckCount + 1 : 0;
     return blockingCheckCount > CHECKS_PER_TIMEOUT

@@ -17,8 +17,6 @@ public enum ClientProfile {
   /** See {@code NodeRedisRedirects}. */
   NODE_REDIS,
   REDIS_PY,
-  /** The first version that sends its name. It ignores repeated ranges in {@code CLUSTER SLOTS}. */
-  REDIS_PY_5_0,
   /** The Java client and the gateway, which route every command by slot. */
   REJOINDB;
 
@@ -28,7 +26,7 @@ public enum ClientProfile {
   /** Frameworks append their own name to that of the library. */
   public static ClientProfile of(String libraryName, String libraryVersion) {
     if (libraryName.startsWith("redis-py")) {
-      return libraryVersion.startsWith("5.0.") ? REDIS_PY_5_0 : REDIS_PY;
+      return REDIS_PY;
     }
     if (libraryName.startsWith("ioredis")) {
       return IOREDIS_VERSION.matcher(libraryVersion).matches() ? IOREDIS : GENERIC;
@@ -60,7 +58,7 @@ public enum ClientProfile {
 
   public RefusalEnd getRefusalEnd() {
     return switch (this) {
-      case REDIS_PY, REDIS_PY_5_0 -> RefusalEnd.NEXT_CALL;
+      case REDIS_PY -> RefusalEnd.NEXT_CALL;
       case IOREDIS -> RefusalEnd.NEXT_BOUNDARY;
       case GENERIC, JEDIS, LETTUCE, NODE_REDIS, REJOINDB -> RefusalEnd.NEW_CONNECTION;
     };

@@ -129,6 +129,11 @@ public class Exchange {
     memory.release();
   }
 
+  /** Lets no later command be decoded until the reply is known. */
+  protected final void markBarrier() {
+    isBarrier = true;
+  }
+
   /** Returns whether the later commands must wait for this one. */
   public final boolean isPendingBarrier() {
     return isBarrier && reply == null;

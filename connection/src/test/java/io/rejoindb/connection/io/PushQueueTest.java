@@ -9,13 +9,9 @@ import io.rejoindb.resp.Reply;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PushQueueTest {
   @Test
-  @ExpectedToFail(
-      value = "Each queue reserves the full size of a message that all of them share",
-      withExceptions = AssertionError.class)
   void sharedMessageOverflowsNoEmptyQueue() {
     MemoryBudget budget = new MemoryBudget(128 << 20);
     List<PushQueue> queues =
@@ -27,5 +23,26 @@ class PushQueueTest {
     queues.forEach(queue -> queue.addMessage(message));
 
     assertThat(queues.stream().filter(PushQueue::hasOverflowed).count()).isZero();
+    assertThat(budget.getReservedBytes()).isBetween(1_000_000L, 3_000_000L);
+    queues.forEach(PushQueue::removeFirst);
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void backlogsOfDistinctMessagesStayWithinTheBudget() {
+    MemoryBudget budget = new MemoryBudget(8 << 20);
+    List<PushQueue> queues =
+        Stream.generate(() -> new PushQueue(budget.openAccount(MemoryUse.REPLIES)))
+            .limit(100)
+            .toList();
+
+    for (int round = 0; round < 3; round++) {
+      queues.forEach(queue -> queue.addMessage(PushMessage.of(Reply.bulk(new byte[100_000]))));
+      assertThat(budget.getReservedBytes()).isBetween(1L << 20, budget.getLimitBytes());
+    }
+
+    assertThat(queues).anyMatch(PushQueue::hasOverflowed);
+    queues.forEach(PushQueue::close);
+    assertThat(budget.getReservedBytes()).isZero();
   }
 }

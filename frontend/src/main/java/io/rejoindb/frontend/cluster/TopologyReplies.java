@@ -81,7 +81,9 @@ public final class TopologyReplies {
     return leaderSlots.getReply();
   }
 
-  /** Like {@link #getLeaderSlots}, for node-redis, which routes by a range's last entry. */
+  /**
+   * Like {@link #getLeaderSlots}, for node-redis and ioredis, which route by a range's last entry.
+   */
   public Reply getLeaderLastSlots() {
     return leaderLastSlots.getReply();
   }

@@ -56,16 +56,17 @@ final class ClusterCommands {
 
   /**
    * With replica reads, redis-py sends a pipeline's reads to other nodes than its writes, which
-   * loses their order. So it gets no follower to read from. Version 5.0, the first that sends its
-   * name, would ignore the repeated ranges, and keep no follower as a seed.
+   * loses their order. So it gets no follower to read from.
    */
   private static Supplier<Reply> describeSlots(ClientState client) {
     TopologyReplies replies = client.getContext().topologyReplies();
     if (client.getProfile() == ClientProfile.REJOINDB) {
       return replies::getRouterSlots;
     }
-    // node-redis follows no ASK in a pipeline, and loads its slot map without READONLY.
-    if (client.getProfile() == ClientProfile.NODE_REDIS) {
+    // These load their slot maps without READONLY. node-redis follows no ASK in a pipeline, and
+    // ioredis would resend a pipeline's read to a follower, behind its later writes.
+    if (client.getProfile() == ClientProfile.NODE_REDIS
+        || client.getProfile() == ClientProfile.IOREDIS) {
       return replies::getLeaderLastSlots;
     }
     boolean splitsPipelines =

@@ -11,12 +11,14 @@ import io.rejoindb.config.AccessRole;
 import io.rejoindb.connection.backend.Connection;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalInterpreter;
+import io.rejoindb.connection.library.ClientProfile;
 import io.rejoindb.connection.metrics.CommandId;
 import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.connection.session.Transaction;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.frontend.library.JedisScans;
 import io.rejoindb.frontend.pipeline.RecordExchange;
+import io.rejoindb.frontend.relay.RelayedRead;
 import io.rejoindb.frontend.state.ClientState;
 import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
@@ -25,6 +27,7 @@ import io.rejoindb.records.request.RequestSequence;
 import io.rejoindb.records.request.WatchSet;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.Topology;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks one connection's commands, answers the local ones, and makes requests of the others. */
 public final class CommandInterpreter {
   private static final String WATCH = CommandSpecs.WATCH.getName();
+  private static final long MAX_RELAYED_BLOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Connection connection;
   private final ClientState client;
@@ -124,6 +128,9 @@ public final class CommandInterpreter {
     if (command.equals(CommandSpecs.WAIT)) {
       return interpretWait(arguments, slot);
     }
+    if (isScanRelayed(command, requiredSlot)) {
+      return relayRead(arguments, topology.getOwnGroup(), 0);
+    }
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
     if (client.getTransaction().isOpen()) {
       return client.getTransaction().queueCommand(request, request.getSizeBytes());
@@ -144,6 +151,38 @@ public final class CommandInterpreter {
     return command.hasFlag(CommandFlag.BLOCKING) && !client.isRouter()
         ? waits.startBlocking(command, arguments, exchange)
         : exchange;
+  }
+
+  /** Jedis scans every node, and follows no redirection. {@code SCAN} may return a key twice. */
+  private boolean isScanRelayed(CommandSpec command, int requiredSlot) {
+    return client.getProfile() == ClientProfile.JEDIS
+        && command.equals(CommandSpecs.SCAN)
+        && requiredSlot == Request.NO_SLOT
+        && !client.isPrimary()
+        && canRelayRead();
+  }
+
+  /** Some libraries follow {@code ASK} only to a node of their slot map. */
+  private boolean isFeedRelayed(GroupId group) {
+    return !group.equals(topology.getOwnGroup())
+        && topology.listGroups().contains(group)
+        && topology.getSlotMap().getRanges(group).isEmpty()
+        && !client.getGroupRedirects().namesGroups()
+        && !client.acceptsFeedProgress()
+        && canRelayRead();
+  }
+
+  private boolean canRelayRead() {
+    return client.getContext().replica().acceptsGateways()
+        && !client.getTransaction().isOpen()
+        && !client.getSequence().isRedirectionOpen()
+        && !client.getSequence().hasOpenRefusal()
+        && connection.getReplies().getQueuedCount() == 0;
+  }
+
+  private Exchange relayRead(byte[][] arguments, GroupId group, long delayNanos) {
+    return RelayedRead.start(
+        connection, client.getContext().relayEngines(), arguments, group, delayNanos);
   }
 
   /** A waiter can delay others, so it needs the role of its command. */
@@ -180,6 +219,13 @@ public final class CommandInterpreter {
                 "CURSORINVALID the cursor is from group "
                     + request.group()
                     + ", which was removed"));
+      }
+      if (isFeedRelayed(request.group())) {
+        // A wait at the leader would delay the other calls of the shared connection.
+        return relayRead(
+            FeedCommand.disableBlocking(arguments),
+            request.group(),
+            Math.min(request.blockNanos(), MAX_RELAYED_BLOCK_NANOS));
       }
       Reply error =
           request.group().equals(topology.getOwnGroup())

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * topology. It would take their replies for those of that node's group.
  *
  * <p>It moves them to its default connection, which leads to an arbitrary node, starts with {@code
- * CLUSTER MYID}, and never carries a key. But the {@code KEYS} of version 6 goes to the owner of
- * its pattern's slot, where it looks like any other. That group asks the leaders of all others
- * whether they have omitted a node, and a slot map has only the omissions that such a leader has
- * just confirmed. So the delay of gossip does not matter.
+ * CLUSTER MYID}, and carries no key that the library knows of. But the {@code KEYS} of version 6
+ * goes to the owner of its pattern's slot, where it looks like any other. That group asks the
+ * leaders of all others whether they have omitted a node, and a slot map has only the omissions
+ * that such a leader has just confirmed. So the delay of gossip does not matter.
  */
 public final class LettuceReroutes {
   private static final Reply UNKNOWN_GROUP_ERROR =
@@ -40,7 +40,7 @@ public final class LettuceReroutes {
 
   private final Topology topology;
   private final Function<Set<GroupId>, CompletableFuture<Boolean>> viewFetcher;
-  private boolean hasRequestedNodeId;
+  private boolean isDefaultConnection;
   private boolean hasSentKey;
 
   /** {@code viewFetcher} returns whether the leaders of its groups have supplied their views. */
@@ -51,15 +51,15 @@ public final class LettuceReroutes {
   }
 
   public void recordNodeIdRequest() {
-    hasRequestedNodeId = true;
+    isDefaultConnection |= !hasSentKey;
   }
 
   /** Records a data command for {@code slot}, and returns an error if it needs an unknown group. */
   public @Nullable Reply checkCommand(ClientProfile profile, CommandSpec command, int slot) {
     hasSentKey |= slot != Request.NO_SLOT;
     return profile == ClientProfile.LETTUCE
-            && hasRequestedNodeId
-            && !hasSentKey
+            && isDefaultConnection
+            && slot == Request.NO_SLOT
             && !command.hasFlag(CommandFlag.PUBLISHES)
             && !command.hasFlag(CommandFlag.RUNS_SCRIPT)
             && topology.listGroups().size() > 1

@@ -24,6 +24,22 @@ public final class MemoryAccount {
     return new Reservation(this);
   }
 
+  /**
+   * Returns a reservation for data that several accounts refer to, so that it counts once. It grows
+   * only by force: each account limits its references with {@link #isWithinShare}.
+   */
+  public Reservation createSharedReservation() {
+    return budget.getSharedAccount().createReservation();
+  }
+
+  /** Returns whether an account of this use could now hold {@code bytes} for optional work. */
+  public boolean isWithinShare(long bytes) {
+    long excessBytes = bytes - use.getAllowanceBytes();
+    return excessBytes <= 0
+        || (excessBytes <= use.getMaxOptionalBytes()
+            && excessBytes <= budget.getOptionalShareBytes());
+  }
+
   public synchronized boolean exceedsAllowance() {
     return grantedBytes > 0;
   }

@@ -26,6 +26,7 @@ public final class MemoryBudget {
 
   private final long limitBytes;
   private final Map<MemoryUse, Overcommit> overcommits = new EnumMap<>(MemoryUse.class);
+  private final MemoryAccount sharedAccount = new MemoryAccount(this, MemoryUse.REPLIES);
   private long pooledBytes;
   private long grantedBytes;
 
@@ -80,6 +81,14 @@ public final class MemoryBudget {
 
   synchronized boolean isBlockingOthers(MemoryAccount account) {
     return account.equals(getOvercommit(account.use).holder) && hasWaiters(account.use);
+  }
+
+  MemoryAccount getSharedAccount() {
+    return sharedAccount;
+  }
+
+  synchronized long getOptionalShareBytes() {
+    return computeShare(pooledBytes, OPTIONAL_SHARE_DIVISOR);
   }
 
   /** Grants {@code account} at least {@code bytes} in total, if that is within its share. */

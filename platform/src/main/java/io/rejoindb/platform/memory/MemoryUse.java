@@ -9,6 +9,8 @@ public enum MemoryUse {
   INPUT(2 << 10, 64 << 20),
   /** Partial and queued requests, {@code MULTI} queues and {@code WATCH} sets. */
   REQUESTS(8 << 10, 8 << 20),
+  /** The subscriptions of a connection that has too many for {@link #REQUESTS}. */
+  SUBSCRIPTIONS(0, Integer.MAX_VALUE),
   /** Replies that are being built, or wait to be encoded. */
   REPLIES(4 << 10, 16 << 20),
   /** Encoded replies that the socket has not taken. */

@@ -1,5 +1,7 @@
 package io.rejoindb.records.command;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.rejoindb.commands.spec.CommandSpecs;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
@@ -9,6 +11,7 @@ import io.rejoindb.records.feed.FeedCursorCodec;
 import io.rejoindb.records.feed.FeedRequest;
 import io.rejoindb.records.handler.Command;
 import io.rejoindb.resp.HashSlots;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -55,6 +58,14 @@ public final class FeedCommand {
         TimeUnit.MILLISECONDS.toNanos(blockMillis),
         copySlot,
         reportsProgress);
+  }
+
+  /** Returns the valid {@code words} with a last {@code BLOCK 0}, which overrides any other. */
+  public static byte[][] disableBlocking(byte[][] words) {
+    byte[][] result = Arrays.copyOf(words, words.length + 2);
+    result[words.length] = "BLOCK".getBytes(US_ASCII);
+    result[words.length + 1] = "0".getBytes(US_ASCII);
+    return result;
   }
 
   private static int parseOption(Arguments arguments, int index, int maxValue) {

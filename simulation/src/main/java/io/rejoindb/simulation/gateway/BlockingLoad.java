@@ -17,14 +17,23 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Producers of rising numbers, and blocked consumers, at two gateways whose requests never time
  * out.
  */
 public final class BlockingLoad {
+  /**
+   * {@link #checkWaiters} needs it. With slower disks, one push can take {@link #MAX_WAKE_DELAY}.
+   */
+  public static final long MAX_DISK_LATENCY = 20 * MILLISECOND;
+
   private static final int MAX_PUSH_COUNT = 400;
   private static final int ORDERED_WAITER_COUNT = 5;
+  private static final int MAX_ROUND_COUNT = 3;
+  private static final Set<String> ORDER_INVARIANTS =
+      Set.of("WaitersAreWoken", "WaitersAreServedInOrder");
 
   /**
    * Without faults it exceeds a few commits, and is well below the interval of a waiter's own
@@ -39,6 +48,10 @@ public final class BlockingLoad {
   private final List<GatewayClient> clients = new ArrayList<>();
   private final List<NumberQueue> queues = new ArrayList<>();
   private final long meanInterval;
+
+  /** Those of the latest {@link #checkWaitOrder}. */
+  private List<GatewayClient> waitingClients = List.of();
+
   private int pushCount;
   private boolean areProducersStopped;
 
@@ -79,13 +92,49 @@ public final class BlockingLoad {
   }
 
   /**
+   * Checks the order and the delay of waiters. A new leader orders them as they return, and a slow
+   * disk can make a leader hand over after the last fault. So a check that fails across a leader
+   * change is repeated, and must pass in a round without one.
+   *
+   * @param leaderSupplier returns a value that differs after any leader change
+   */
+  public void checkWaiters(Supplier<Object> leaderSupplier) {
+    checkWithStableLeaders(leaderSupplier, this::checkWaitOrder);
+    gateways.forEach(SimulatedGateway::requireReleasedResources);
+    checkWithStableLeaders(leaderSupplier, this::checkWaitersOnTwoKeys);
+  }
+
+  private void checkWithStableLeaders(Supplier<Object> leaderSupplier, Consumer<String> check) {
+    for (int round = 1; ; round++) {
+      Object leaders = leaderSupplier.get();
+      try {
+        check.accept("order" + round);
+        return;
+      } catch (Violation violation) {
+        if (!ORDER_INVARIANTS.contains(violation.getInvariant())
+            || leaders.equals(leaderSupplier.get())
+            || round == MAX_ROUND_COUNT) {
+          throw violation;
+        }
+      }
+      if (!loop.runUntil(
+          () -> waitingClients.stream().allMatch(each -> each.getPendingCount() == 0),
+          GatewayLoad.REPLY_TIMEOUT)) {
+        throw new Violation("WaitersAreWoken", "a waiter is not served after a leader change");
+      }
+      clients.forEach(GatewayClient::close);
+    }
+  }
+
+  /**
    * Blocks clients one after another, closes one, and requires prompt service of the others in
    * their order.
    */
-  public void checkWaitOrder() {
+  private void checkWaitOrder(String name) {
     QueueKind kind = random.drawElement(List.of(QueueKind.values()));
-    NumberQueue queue = new NumberQueue(kind, "order");
+    NumberQueue queue = new NumberQueue(kind, name);
     List<GatewayClient> waiters = new ArrayList<>();
+    waitingClients = waiters;
     Map<GatewayClient, Integer> numbersByWaiter = new HashMap<>();
     while (waiters.size() < ORDERED_WAITER_COUNT) {
       GatewayClient waiter = connectClient();
@@ -113,43 +162,45 @@ public final class BlockingLoad {
       }
     }
     clients.forEach(GatewayClient::close);
-    gateways.forEach(SimulatedGateway::requireReleasedResources);
   }
 
   /**
    * Blocks one client on a key, and a later one on that and a second key. After pushes to both, the
    * first client must get its key's first element, and the later one the next.
    */
-  public void checkWaitersOnTwoKeys() {
+  private void checkWaitersOnTwoKeys(String name) {
+    String highKey = "{b}high" + name;
+    String lowKey = "{b}low" + name;
     List<Integer> firstNumbers = new ArrayList<>();
     List<Integer> laterNumbers = new ArrayList<>();
     sendCommand(
         connectClient(),
         reply -> firstNumbers.add(QueueKind.parseNumber(reply)),
         "BLPOP",
-        "{b}high",
+        highKey,
         "0");
     loop.runFor(SECOND);
     sendCommand(
         connectClient(),
         reply -> laterNumbers.add(QueueKind.parseNumber(reply)),
         "BLPOP",
-        "{b}high",
-        "{b}low",
+        highKey,
+        lowKey,
         "0");
     loop.runFor(SECOND);
     GatewayClient producer = connectClient();
     boolean isAtomic = random.nextBoolean();
     if (isAtomic) {
-      for (String command : List.of("MULTI", "RPUSH {b}low 3", "RPUSH {b}high 1 2", "EXEC")) {
+      for (String command :
+          List.of("MULTI", "RPUSH " + lowKey + " 3", "RPUSH " + highKey + " 1 2", "EXEC")) {
         sendCommand(producer, _ -> {}, command.split(" ", -1));
       }
     } else {
       sendCommand(
           producer,
-          _ -> sendCommand(producer, _ -> {}, "RPUSH", "{b}high", "1"),
+          _ -> sendCommand(producer, _ -> {}, "RPUSH", highKey, "1"),
           "RPUSH",
-          "{b}low",
+          lowKey,
           "2");
     }
     if (!loop.runUntil(() -> firstNumbers.size() + laterNumbers.size() == 2, 30 * SECOND)

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster {
   private final Environment environment;
   private final HostSettings settings;
+  private long diskLatencyLimit = Long.MAX_VALUE;
   private final SimulatedNetwork network;
   private final WatermarkRegistry watermarks = new WatermarkRegistry();
   private final List<Observer> observers = new ArrayList<>();
@@ -50,6 +51,15 @@ public final class Cluster {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  /** Makes healthy disks answer within {@code limit}, if their settings allow longer. */
+  public void setDiskLatencyLimit(long limit) {
+    diskLatencyLimit = limit;
+  }
+
+  long getMaxDiskLatency() {
+    return Math.min(diskLatencyLimit, settings.maxDiskLatency());
   }
 
   public HostSettings getSettings() {

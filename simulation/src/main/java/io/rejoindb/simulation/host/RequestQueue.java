@@ -75,7 +75,7 @@ final class RequestQueue {
   /** Mostly a small part of the maximum, so that requests overtake messages and vice versa. */
   private long drawLatency() {
     var random = cluster.getEnvironment().random();
-    return (random.nextLong(cluster.getSettings().maxDiskLatency()) >> random.nextInt(4))
+    return (random.nextLong(cluster.getMaxDiskLatency()) >> random.nextInt(4))
         + extraLatency.getAsLong();
   }
 }

@@ -20,6 +20,7 @@ import io.rejoindb.simulation.gateway.LookupLoad;
 import io.rejoindb.simulation.gateway.MessageLoad;
 import io.rejoindb.simulation.gateway.ReplicaNetwork;
 import io.rejoindb.simulation.gateway.StopLoad;
+import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.SeededRandom;
@@ -86,8 +87,13 @@ final class GatewayRun {
     BlockingLoad load = new BlockingLoad(environment, network);
     runFaults(load::start, load::stopProducers);
     load.checkDeliveries();
-    load.checkWaitOrder();
-    load.checkWaitersOnTwoKeys();
+    groups.forEach(group -> group.cluster().setDiskLatencyLimit(BlockingLoad.MAX_DISK_LATENCY));
+    load.checkWaiters(() ->
+        groups.stream()
+            .flatMap(group -> group.cluster().listServingCores().stream())
+            .map(CoreHost::getSession)
+            .toList());
+    groups.forEach(group -> group.cluster().setDiskLatencyLimit(Long.MAX_VALUE));
     new StopLoad(environment, network).checkStop();
     new StopLoad(environment, network).checkStopAtDeadline();
     return Verdict.CONVERGED;

@@ -6,7 +6,6 @@ import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Trace;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that have shown bugs. A change of the simulated code can make one pass without a fix. */
 class OpenSeedsTest {
@@ -16,9 +15,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a blocked client is served over 400 ms late, or out of order, for an unknown cause",
-      withExceptions = AssertionError.class)
   void blockedClientIsServedPromptlyAndInOrder() {
     for (long seed : List.of(56600436L, 488L, 949L, 100681L)) {
       assertSeedPasses(seed, RunProfile.BLOCKING);
