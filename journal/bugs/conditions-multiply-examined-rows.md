@@ -6,6 +6,10 @@
 
 **Cause.** `IndexSearch.selectScan` advances the scans of all conditions until one ends, and the search then reads that one again. So n such conditions allow 2 million / (n + 1) rows.
 
-**Open.** No fix has been tried yet. The selection should have a smaller budget of its own, and take any scan when that is used up.
+**Fix.** The selection has a budget of its own, 4 million rows, and takes the first condition when that is used up. A smaller one would give up on queries that worked before.
 
-**Test.** `IndexMovesTest.queryWithManyConditionsCountsWhatOneOfThemCan`, expected to fail.
+**Cost.** A query can pass up to 6 million rows instead of 2 million.
+
+**Open.** Beyond that budget, the first condition can exceed the limit although another would not. An exact choice needs statistics, or 2 million rows for each condition. No test shows this, since it needs millions of records.
+
+**Test.** `IndexMovesTest.queryWithManyConditionsCountsWhatOneOfThemCan`.

@@ -6,6 +6,8 @@
 
 **Cause.** `PartitionedSearch.start` requests the index's definition from the owner of one random slot, until the timeout.
 
-**Open.** No fix has been tried yet. It should ask another group after a short delay, and take the first answer.
+**Fix.** It asks the owner of a further random slot every 100 ms, up to 16 in all, and takes the first answer. At a gateway these reads bypass the connection's order, so an unanswered one delays nothing.
 
-**Test.** `PartitionedSearchTest.firstLookupNeedsNoUnrelatedGroup`, expected to fail.
+**Cost.** An unanswered read is retried until its timeout, after its query has ended.
+
+**Test.** `PartitionedSearchTest.firstLookupNeedsNoUnrelatedGroup`.

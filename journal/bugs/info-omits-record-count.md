@@ -6,6 +6,8 @@
 
 **Cause.** `IndexSearch.countRecords` applies that limit to the rows of the first field, of which a record has one for each tag.
 
-**Open.** No fix has been tried yet. The count should stop at 100,000 matches, and scan a numeric field if there is one.
+**Fix.** The count stops at 100,000 matches. It scans a numeric field if there is one, as does the query `*`.
 
-**Test.** `IndexMovesTest.infoCountsRecordsWithManyTags`, expected to fail.
+**Cost.** Without a numeric field, it reads up to 64 rows for each record.
+
+**Test.** `IndexMovesTest.infoCountsRecordsWithManyTags`.

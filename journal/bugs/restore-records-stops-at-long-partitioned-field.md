@@ -6,6 +6,10 @@
 
 **Cause.** `LookupListener` has a limit of 4,096 bytes that the build of an index lacks. `RecordWriter`, which `import` shares, ends at the first error.
 
-**Open.** No fix has been tried yet. `RJ.LOAD` could be exempt from the limit.
+**Fix.** `RJ.LOAD` is exempt from that limit, and so is the `RENAME` of an import's temporary key.
 
-**Test.** `PartitionedIndexTest.recordThatPredatesItsIndexCanBeLoadedAgain` is expected to fail.
+**Cost.** A client that sends `RJ.LOAD` itself can store a longer field.
+
+**Open.** A request still adds at most about 14,000 tags, which bounds the leader's memory. A record with more cannot be loaded while its index exists.
+
+**Tests.** `PartitionedIndexTest.recordThatPredatesItsIndexCanBeLoadedAgain`. `recordWithMoreTagsThanOneRequestMayAddCanBeLoadedAgain` is expected to fail.

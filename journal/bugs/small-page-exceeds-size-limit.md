@@ -6,6 +6,9 @@
 
 **Cause.** Each group applies the limit to its own first hits, and the router to each state of its merge.
 
-**Open.** No fix has been tried yet. A group should cut its page at the limit and mark it. The query would then fail only if the merged page reaches beyond a cut.
+**Fix.** After that error, the router repeats the query without content, and has the owners of the page's keys evaluate it again with `RJ.MATCH`. If a hit has changed meanwhile, it starts over, up to three times.
+Letting a group cut its page was rejected: an earlier router would take that page for complete, and each group would still send 32 MiB.
 
-**Test.** `GatewayCommandsTest.pageOfSmallHitsIsNotRefusedForLargeRecordsBehindIt`, expected to fail.
+**Cost.** Such a query takes three rounds, and so does one whose page really is too large. Other queries are unchanged, and so is the protocol.
+
+**Test.** `GatewayCommandsTest.pageOfSmallHitsIsNotRefusedForLargeRecordsBehindIt`.

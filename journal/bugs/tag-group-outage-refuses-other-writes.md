@@ -6,6 +6,11 @@
 
 **Cause.** `PermitWaits` checks a request's permits after all of it has run, so it rolls back a whole `RJ.BATCH`. A write that waits for a permit also keeps the group's only `ValueStager`, which every value of over 128 KiB needs.
 
-**Open.** No fix has been tried yet. A batch should end before its first command without permits, and a write should get its permits before it stages its value.
+**Fix.** A batch whose wait times out runs once more, and then ends before its first later command that needs a row. The router resends the rest, as for any short batch.
+Ending every batch there would cost a pipeline of new tags two commits for each command.
 
-**Tests.** `PartitionedIndexTest.batchAppliesTheWritesBeforeOneThatLacksItsRow` and `largeWriteDoesNotWaitForAnotherThatLacksItsRow`, expected to fail.
+A request that has waited for 50 ms gives up its staged values, and after 0.5 s its fork. If the tag's group has been silent for 0.5 s, it does so at once.
+
+**Cost.** If a row takes that long, the value is staged twice, or the long request runs twice.
+
+**Tests.** `PartitionedIndexTest.batchAppliesTheWritesBeforeOneThatLacksItsRow` and `largeWriteDoesNotWaitForAnotherThatLacksItsRow`.

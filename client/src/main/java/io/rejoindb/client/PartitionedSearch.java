@@ -9,13 +9,9 @@ import io.rejoindb.resp.search.SearchException;
 import io.rejoindb.resp.search.SearchPage;
 import io.rejoindb.resp.search.SearchQuery;
 import io.rejoindb.resp.search.SearchRequest;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +21,20 @@ import org.jspecify.annotations.Nullable;
  * the tag, so one that matches throughout is listed.
  */
 final class PartitionedSearch {
-  private static final int MAX_PENDING_COUNT = 32;
+  /** After this time without the catalog, a further group is asked. */
+  private static final long CATALOG_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_CATALOG_REQUEST_COUNT = 16;
 
   private final SearchTransport transport;
   private final CatalogCache cache;
   private final SearchRequest request;
   private final List<byte[]> words;
   private final Listener listener;
-  private final Queue<List<byte[]>> unsentKeys = new ArrayDeque<>();
-  private int pendingCount;
-
-  /** An error, or nil if a group lacks the index. */
-  private @Nullable Reply firstFailure;
+  private boolean hasCatalogReply;
 
   /**
-   * Exactly one of these is called, with no request pending.
+   * Exactly one of these is called, with no request pending but detached ones.
    *
    * @param onInapplicable must ask all groups, which also finds any error in the query
    */
@@ -64,12 +59,26 @@ final class PartitionedSearch {
       lookUpKeys(cached);
       return;
     }
-    // Any group will do, and a retry of the query may need another.
+    requestCatalog(1);
+  }
+
+  /** Any group will do, so the first reply counts. */
+  private void requestCatalog(int requestCount) {
+    if (hasCatalogReply) {
+      return;
+    }
+    if (requestCount < MAX_CATALOG_REQUEST_COUNT) {
+      transport.scheduleTask(CATALOG_RETRY_NANOS, () -> requestCatalog(requestCount + 1));
+    }
     int slot = Math.floorMod(transport.drawRandomLong(), HashSlots.SLOT_COUNT);
-    transport.submitSmallRead(
+    transport.submitDetachedRead(
         new Arguments("RJ.CATALOG").add(SlotKeys.getKey(slot)).add(slot + "-" + slot).toArray(),
         slot,
         reply -> {
+          if (hasCatalogReply) {
+            return;
+          }
+          hasCatalogReply = true;
           if (reply instanceof Reply.Array fields) {
             IndexCatalog catalog =
                 IndexCatalog.decode(((Reply.Bulk) fields.elements().get(1)).toBytes());
@@ -103,8 +112,11 @@ final class PartitionedSearch {
           } else if (keys.elements().size() > LookupTerms.MAX_KEY_COUNT) {
             listener.onInapplicable.run();
           } else {
-            addKeys(keys.elements());
-            matchKeys(index, new SearchPage(request));
+            new KeyMatcher(transport, index.getId(), request, words)
+                .start(
+                    keys.elements().stream().map(key -> ((Reply.Bulk) key).toBytes()).toList(),
+                    listener.onFound,
+                    this::fail);
           }
         });
   }
@@ -117,57 +129,10 @@ final class PartitionedSearch {
     }
   }
 
-  private void addKeys(List<Reply> keys) {
-    Map<Integer, List<byte[]>> keysBySlot = new LinkedHashMap<>();
-    for (Reply element : keys) {
-      byte[] key = ((Reply.Bulk) element).toBytes();
-      keysBySlot.computeIfAbsent(HashSlots.computeSlot(key), slot -> new ArrayList<>()).add(key);
-    }
-    unsentKeys.addAll(keysBySlot.values());
-  }
-
-  private void matchKeys(IndexDefinition index, SearchPage merged) {
-    while (firstFailure == null && pendingCount < MAX_PENDING_COUNT && !unsentKeys.isEmpty()) {
-      List<byte[]> keys = unsentKeys.remove();
-      Arguments command =
-          new Arguments("RJ.MATCH").add(keys.get(0)).add(index.getId()).add(keys.size() - 1L);
-      keys.subList(1, keys.size()).forEach(command::add);
-      words.forEach(command::add);
-      pendingCount++;
-      transport.submitSmallRead(
-          command.toArray(),
-          HashSlots.computeSlot(keys.get(0)),
-          reply -> {
-            pendingCount--;
-            if (firstFailure == null) {
-              firstFailure = mergePage(reply, merged);
-            }
-            matchKeys(index, merged);
-          });
-    }
-
-    if (pendingCount == 0 && firstFailure == null) {
-      listener.onFound.accept(merged);
-    } else if (pendingCount == 0 && firstFailure != null) {
-      fail(firstFailure);
-    }
-  }
-
-  /** Returns the failure, if {@code reply} is no page or does not fit. */
-  private static @Nullable Reply mergePage(Reply reply, SearchPage merged) {
-    if (!(reply instanceof Reply.Array)) {
-      return reply;
-    }
-    try {
-      merged.addEncodedPage(reply);
-      return null;
-    } catch (SearchException failure) {
-      return failure.toReply();
-    }
-  }
-
   private void fail(Reply reply) {
-    if (reply instanceof Reply.SimpleError error) {
+    if (SearchPage.isSizeError(reply)) {
+      listener.onInapplicable.run();
+    } else if (reply instanceof Reply.SimpleError error) {
       listener.onFailure.accept(error);
     } else {
       cache.catalog = IndexCatalog.EMPTY;

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Executes one {@code FT.*} command on all groups, for a gateway or for {@link Indexes}. Each
@@ -32,6 +33,8 @@ public final class SearchRouter {
 
   /** The pending requests of a query ask for about this many hits. */
   private static final int MAX_PENDING_HIT_COUNT = 65_536;
+
+  private static final int MAX_CONTENT_ATTEMPT_COUNT = 4;
 
   private final SearchTransport transport;
   private final String namespace;
@@ -177,7 +180,8 @@ public final class SearchRouter {
       searchLocalRows.run();
       return;
     }
-    Consumer<SearchPage> onMerged = merged -> onFound.accept(createPage(request, merged));
+    Consumer<SearchPage> onMerged =
+        merged -> onFound.accept(createPage(request, merged, merged.getMatchCount()));
     new PartitionedSearch(
             transport,
             request,
@@ -194,19 +198,78 @@ public final class SearchRouter {
                     "INDEXBUILDING index '"
                         + removeNamespace(request.indexName())
                         + "' has not reached every group; FT.INFO spreads it if its user may write"));
-    searchAllSlots(
+    searchWithContent(
         request,
         words,
         onFound,
         () ->
             readDefinition(
                 request.indexName(),
-                definition -> searchAllSlots(request, words, onFound, onRepeatedMismatch)));
+                definition -> searchWithContent(request, words, onFound, onRepeatedMismatch)));
   }
 
   /** {@code onMismatch} runs unless all groups have the same index of the request's name. */
-  private void searchAllSlots(
+  private void searchWithContent(
       SearchRequest request, List<byte[]> words, Consumer<Page> onFound, Runnable onMismatch) {
+    searchAllSlots(
+        request,
+        words,
+        (merged, indexId) -> onFound.accept(createPage(request, merged, merged.getMatchCount())),
+        onMismatch,
+        error -> {
+          if (request.hasContent() && SearchPage.isSizeError(error)) {
+            searchInTwoSteps(request, words, onFound, onMismatch, 1);
+          } else {
+            onFailure.accept(error);
+          }
+        });
+  }
+
+  /**
+   * Finds the page's keys, and then reads only their fields. Each group's own first hits may be too
+   * large although the page is not.
+   */
+  private void searchInTwoSteps(
+      SearchRequest request,
+      List<byte[]> words,
+      Consumer<Page> onFound,
+      Runnable onMismatch,
+      int attemptCount) {
+    List<byte[]> keyWords = new ArrayList<>(words);
+    keyWords.add(Arguments.encode("NOCONTENT"));
+    ObjLongConsumer<SearchPage> onKeysFound =
+        (keys, indexId) ->
+            new KeyMatcher(transport, indexId, request, words)
+                .start(
+                    keys.listHits().stream().map(SearchHit::key).toList(),
+                    matched -> {
+                      if (matched.hasSameHits(keys)) {
+                        onFound.accept(createPage(request, matched, keys.getMatchCount()));
+                      } else if (attemptCount < MAX_CONTENT_ATTEMPT_COUNT) {
+                        searchInTwoSteps(request, words, onFound, onMismatch, attemptCount + 1);
+                      } else {
+                        onFailure.accept(
+                            new Reply.SimpleError(
+                                "NOTAPPLIED the hits kept changing while their fields were read; retry, or use RETURN or NOCONTENT"));
+                      }
+                    },
+                    failure -> {
+                      if (failure instanceof Reply.SimpleError error) {
+                        onFailure.accept(error);
+                      } else {
+                        onMismatch.run();
+                      }
+                    });
+    searchAllSlots(SearchRequest.parse(keyWords), keyWords, onKeysFound, onMismatch, onFailure);
+  }
+
+  /** {@code onMerged} also gets the id of the index. */
+  private void searchAllSlots(
+      SearchRequest request,
+      List<byte[]> words,
+      ObjLongConsumer<SearchPage> onMerged,
+      Runnable onMismatch,
+      Consumer<Reply.SimpleError> onError) {
     SearchPage merged = new SearchPage(request);
     Set<Reply> indexIds = new HashSet<>();
     int concurrency = MAX_PENDING_HIT_COUNT / Math.max(1, request.getHitCount());
@@ -228,17 +291,17 @@ public final class SearchRouter {
               if (indexIds.size() > 1 || indexIds.contains(Reply.NULL)) {
                 onMismatch.run();
               } else if (error != null) {
-                onFailure.accept(error);
+                onError.accept(error);
               } else {
-                onFound.accept(createPage(request, merged));
+                onMerged.accept(merged, Replies.toLong(indexIds.iterator().next()));
               }
             });
   }
 
-  private Page createPage(SearchRequest request, SearchPage merged) {
+  private Page createPage(SearchRequest request, SearchPage merged, long matchCount) {
     List<SearchHit> firstHits = merged.listHits();
     return new Page(
-        request.isCounted() ? merged.getMatchCount() : firstHits.size(),
+        request.isCounted() ? matchCount : firstHits.size(),
         firstHits.stream()
             .skip(request.offset())
             .map(hit ->

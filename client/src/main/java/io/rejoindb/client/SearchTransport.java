@@ -11,6 +11,11 @@ public interface SearchTransport {
   /** Like {@link #submit}, for a read that should not wait behind slow calls. */
   void submitSmallRead(byte[][] words, int slot, Consumer<Reply> listener);
 
+  /** Like {@link #submitSmallRead}, for a read that may be pending when its command has ended. */
+  default void submitDetachedRead(byte[][] words, int slot, Consumer<Reply> listener) {
+    submitSmallRead(words, slot, listener);
+  }
+
   CatalogCache getCatalogCache();
 
   /** See {@link RoutingEngine#findGroupHint}. */

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lookup of a tag without records, while the group of slot 0 answers nothing. */
 class PartitionedSearchTest {
@@ -31,9 +30,6 @@ class PartitionedSearchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The definition is requested only from the owner of one random slot",
-      withExceptions = AssertionError.class)
   void firstLookupNeedsNoUnrelatedGroup() {
     assertThat(lookUpTag()).containsExactly("0 matches");
   }

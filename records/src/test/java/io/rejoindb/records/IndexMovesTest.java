@@ -15,10 +15,12 @@ import io.rejoindb.store.RowRange;
 import io.rejoindb.store.state.RowView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Builds an index, and moves the slot of the tag {@code t} to a group that has none. */
 class IndexMovesTest {
@@ -105,9 +107,6 @@ class IndexMovesTest {
 
   /** Each query reads every deferred record, so their number must not grow with the moved data. */
   @Test
-  @ExpectedToFail(
-      value = "The target indexes no unpacked hash before it owns the slot",
-      withExceptions = AssertionError.class)
   void targetAnswersNoQueryFromDeferredRecords() {
     createIndex(1);
     writeRecords("7 padding " + "p".repeat(3_000));
@@ -123,10 +122,41 @@ class IndexMovesTest {
         .isLessThan(RECORD_COUNT / 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void unpackedHashesThatChangeDuringAMoveKeepTheirExactRows(int seed) {
+    createIndex(1);
+    writeRecords(2_000, "7 padding " + "p".repeat(3_000));
+    source.startMove(SLOTS, target);
+    Random random = new Random(seed);
+    int[] remainingCount = {20_000};
+    cluster.runUntil(() -> {
+      String key = " {t}" + random.nextInt(2_000);
+      if (target.replica.countRows(RowFamily.RECORD) > 0
+          && random.nextInt(4) == 0
+          && remainingCount[0]-- > 0) {
+        source
+            .replica
+            .connect()
+            .send(
+                "HSET" + key + " tags " + random.nextInt(9),
+                random.nextBoolean()
+                    ? "RENAME" + key + " {t}" + random.nextInt(2_000)
+                    : "HDEL" + key + " note");
+      }
+      return target.getOwnership().getOwnedSlots().containsAll(SLOTS);
+    });
+    cluster.finishMoves();
+
+    for (Group group : cluster.groups) {
+      group.replica.applyLog();
+      try (RowView rows = group.replica.store.tryOpenSnapshot()) {
+        assertThat(IndexVerifier.findDifference(rows)).isNull();
+      }
+    }
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "The limit of 100,000 applies to the rows of the first field, not to records",
-      withExceptions = AssertionError.class)
   void infoCountsRecordsWithManyTags() {
     createIndex(1);
     writeRecords(1_700, TAGS);
@@ -135,9 +165,6 @@ class IndexMovesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rows that select a scan count towards the limit, once for each condition",
-      withExceptions = AssertionError.class)
   void queryWithManyConditionsCountsWhatOneOfThemCan() {
     createIndex(1);
     writeRecords(8_000, "0,1,2,3,4,5,6,7");

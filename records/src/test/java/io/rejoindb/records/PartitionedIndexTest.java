@@ -1,6 +1,7 @@
 package io.rejoindb.records;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.config.SlotSet;
@@ -15,6 +16,7 @@ import io.rejoindb.records.partition.RowOperation;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.resp.search.LookupTerms;
@@ -22,6 +24,7 @@ import io.rejoindb.store.RowFamily;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -282,9 +285,6 @@ class PartitionedIndexTest {
 
   /** {@code restore-records} and {@code import} write each hash with {@code RJ.LOAD}. */
   @Test
-  @ExpectedToFail(
-      value = "The build accepts a field that no later write may create",
-      withExceptions = AssertionError.class)
   void recordThatPredatesItsIndexCanBeLoadedAgain() {
     String load = "RJ.LOAD {r}o hash tag " + "x".repeat(4_500);
     String expected = recordGroup.call(load);
@@ -292,6 +292,13 @@ class PartitionedIndexTest {
     recordGroup.call("DEL {r}o");
 
     assertThat(recordGroup.call(load)).isEqualTo(expected);
+    String stagingKey =
+        new String(
+            StagingKeys.createKey(HashSlots.computeSlot(TestConnection.splitWords("{r}")[0])),
+            UTF_8);
+    recordGroup.call(load.replace("{r}o", stagingKey));
+    assertThat(recordGroup.call("RENAME " + stagingKey + " {r}o2")).isEqualTo("OK");
+    assertThat(lookUp("x".repeat(4_500))).isEqualTo("[{r}o {r}o2]");
   }
 
   @Test
@@ -308,8 +315,21 @@ class PartitionedIndexTest {
 
   @Test
   @ExpectedToFail(
-      value = "A batch is rolled back as a whole if one of its commands lacks a permit",
+      value = "The limit on the tags of one request also applies to a load",
       withExceptions = AssertionError.class)
+  void recordWithMoreTagsThanOneRequestMayAddCanBeLoadedAgain() {
+    createIndex();
+
+    assertThat(
+            recordGroup.call(
+                "RJ.LOAD {r}o hash tag "
+                    + IntStream.range(0, 20_000)
+                        .mapToObj(Integer::toString)
+                        .collect(Collectors.joining(","))))
+        .isEqualTo("1");
+  }
+
+  @Test
   void batchAppliesTheWritesBeforeOneThatLacksItsRow() {
     createIndex();
     cluster.isHeld = carries(RowOperation.Kind.PUT);
@@ -320,9 +340,6 @@ class PartitionedIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A write that waits for a permit keeps the group's only value stager",
-      withExceptions = AssertionError.class)
   void largeWriteDoesNotWaitForAnotherThatLacksItsRow() {
     createIndex();
     String value = "x".repeat(200_000);
@@ -337,9 +354,6 @@ class PartitionedIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each attempt computes another tag than the one whose row was stored",
-      withExceptions = AssertionError.class)
   void scriptWritesATagThatDependsOnTheTime() {
     createIndex();
     String script = "return(redis.call('hset',KEYS[1],'tag',table.concat(redis.call('time'))))";
@@ -353,9 +367,6 @@ class PartitionedIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each new tag waits for 50 ms, however long its group has been silent",
-      withExceptions = AssertionError.class)
   void routerIsNotDelayedByEachTagOfAGroupThatIsDown() {
     createIndex();
     cluster.isHeld = carries(RowOperation.Kind.PUT);
@@ -372,9 +383,6 @@ class PartitionedIndexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rows of all writes are requested in the order of their arrival",
-      withExceptions = AssertionError.class)
   void writeOfOneTagDoesNotWaitForABulkLoad() {
     createIndex();
     cluster.isHeld = carries(RowOperation.Kind.PUT);

@@ -209,9 +209,6 @@ class GatewayCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each group applies the limit to its own first hits, before the merge",
-      withExceptions = AssertionError.class)
   void pageOfSmallHitsIsNotRefusedForLargeRecordsBehindIt() throws Exception {
     TextConnection client = connect(startCluster().startGateway("--timeout=1m"));
     client.call("FT.CREATE orders SCHEMA rank NUMERIC");

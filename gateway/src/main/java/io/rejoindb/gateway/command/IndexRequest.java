@@ -91,6 +91,11 @@ final class IndexRequest extends ClientRequest {
       submit(words, slot, SlotCommand.Kind.QUICK_READ, listener);
     }
 
+    @Override
+    public void submitDetachedRead(byte[][] words, int slot, Consumer<Reply> listener) {
+      sendDetachedRead(slot, words, listener);
+    }
+
     private void submit(byte[][] words, int slot, SlotCommand.Kind kind, Consumer<Reply> listener) {
       sendCommand(
           slot,

@@ -2,6 +2,7 @@ package io.rejoindb.gateway.ordering;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.client.ReservingListener;
 import io.rejoindb.resp.Reply;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,40 @@ public abstract class ClientRequest {
   protected final void sendCommand(
       int slot, SlotCommand.Kind kind, byte[][] words, Consumer<Reply> replyConsumer) {
     getSequencer().addCommand(new SlotCommand(this, slot, kind, words, replyConsumer));
+  }
+
+  /**
+   * Sends a read with a bounded reply outside the connection's order, so that neither the end of
+   * this request nor a later one waits for it.
+   */
+  protected final void sendDetachedRead(int slot, byte[][] words, Consumer<Reply> replyConsumer) {
+    var _ =
+        requireNonNull(upstream)
+            .submitCall(
+                words,
+                slot,
+                SlotCommand.Kind.QUICK_READ,
+                new ReservingListener() {
+                  @Override
+                  public void accept(Reply result) {
+                    scheduleTask(0, () -> replyConsumer.accept(result));
+                  }
+
+                  @Override
+                  public boolean tryReserveReply(long heapBytes) {
+                    return true;
+                  }
+
+                  @Override
+                  public void onReplySkipped(long heapBytes) {
+                    throw new IllegalStateException("a detached read skips no reply");
+                  }
+
+                  @Override
+                  public boolean acceptsPackedReply() {
+                    return false;
+                  }
+                });
   }
 
   /** Like {@link #sendCommand}, for a write that fails with {@code error} when its turn comes. */

@@ -105,7 +105,9 @@ final class BatchCommands {
         if (isFirst) {
           return executeCommand(keyspace, step);
         }
+        int earlierRowCount = keyspace.getRemoteRows().getRequiredRows().size();
         Reply reply = keyspace.runNested(() -> executeCommand(keyspace, step));
+        keyspace.getRemoteRows().checkLaterStep(earlierRowCount);
         if (ReplySizes.estimateHeapBytes(reply) >= MAX_REPLY_BYTES) {
           throw CommandException.ofRefusal("the reply is too large for this batch");
         }

@@ -9,6 +9,7 @@ import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.records.type.registry.ValueTypes;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.StagingKeys;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -86,7 +87,12 @@ final class KeyCommands {
     byte[] targetKey = arguments.getBytes(2);
     if (!Arrays.equals(arguments.getKey(), targetKey)) {
       keyspace.getRecords().deleteRecord(keyspace.findRecord(targetKey));
-      keyspace.getRecords().renameRecord(source, targetKey);
+      Runnable rename = () -> keyspace.getRecords().renameRecord(source, targetKey);
+      if (StagingKeys.isStagingKey(arguments.getKey())) {
+        keyspace.getRemoteRows().runAsLoad(rename);
+      } else {
+        rename.run();
+      }
     }
     return Reply.OK;
   }

@@ -71,7 +71,7 @@ final class RecordCommands {
               new HashField(arguments.getBytes(index), arguments.getBytes(index + 1)));
       editor.putElement(element.name(), element.value());
     }
-    editor.save();
+    keyspace.getRemoteRows().runAsLoad(editor::save);
     return Reply.integer(editor.getElementCount());
   }
 

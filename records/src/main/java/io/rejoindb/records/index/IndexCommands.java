@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexCommands {
   /** {@code RJ.INDEXINFO} counts no more records, so that it stays cheap. */
-  private static final int MAX_COUNTED_ROWS = 100_000;
+  private static final int MAX_COUNTED_RECORDS = 100_000;
 
   private static final int FIRST_ARGUMENT_INDEX = 3;
 
@@ -137,7 +137,7 @@ public final class IndexCommands {
     if (definition != null
         && builtCount == slots.cardinality()
         && arguments.getCount() > FIRST_ARGUMENT_INDEX + 1) {
-      recordCount = IndexSearch.countRecords(keyspace, definition, slots, MAX_COUNTED_ROWS);
+      recordCount = IndexSearch.countRecords(keyspace, definition, slots, MAX_COUNTED_RECORDS);
     }
     return Reply.array(Reply.integer(builtCount), Reply.integer(recordCount));
   }

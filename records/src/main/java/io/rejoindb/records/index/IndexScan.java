@@ -47,7 +47,19 @@ record IndexScan(
         && scans.stream().noneMatch(IndexScan::isOrdered)) {
       scans.add(new IndexScan(sortFieldIndex, null, true, sortOrder));
     }
-    return scans.isEmpty() ? List.of(new IndexScan(0, null, false, sortOrder)) : scans;
+    return scans.isEmpty()
+        ? List.of(new IndexScan(findNumericField(definition), null, false, sortOrder))
+        : scans;
+  }
+
+  /** Returns the index of a field with one row for each record, or 0. */
+  private static int findNumericField(IndexDefinition definition) {
+    return Math.max(
+        0,
+        definition.getFields().stream()
+            .map(IndexField::type)
+            .toList()
+            .indexOf(IndexField.Type.NUMERIC));
   }
 
   RowCursor openCursor(RowReader rows, IndexKeys index) {

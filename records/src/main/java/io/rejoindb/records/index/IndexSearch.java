@@ -35,6 +35,9 @@ public final class IndexSearch {
   /** Keeps a query to a few seconds of one worker. */
   private static final long MAX_ROW_COUNT = 2_000_000;
 
+  /** The rows that the choice of a scan may pass, besides. Most are not decoded. */
+  private static final long MAX_SELECTION_ROW_COUNT = 2 * MAX_ROW_COUNT;
+
   /** Reading an unindexed record takes about as long as scanning this many rows. */
   private static final int ROWS_PER_RECORD = 8;
 
@@ -45,6 +48,7 @@ public final class IndexSearch {
   private final SearchQuery query;
   private final SearchPage page;
   private long maxRowCount = MAX_ROW_COUNT;
+  private long maxMatchCount = Long.MAX_VALUE;
   private long rowCount;
 
   public IndexSearch(KeyspaceReader keyspace, IndexDefinition definition, SearchRequest request) {
@@ -92,7 +96,8 @@ public final class IndexSearch {
         new SearchRequest(
             definition.getName(), new byte[] {'*'}, Map.of(), null, false, 0, 0, List.of(), true);
     IndexSearch search = new IndexSearch(keyspace, definition, request);
-    search.maxRowCount = maxCount;
+    search.maxMatchCount = maxCount;
+    search.maxRowCount += (long) maxCount * IndexedValues.MAX_VALUE_COUNT;
     try {
       search.searchSlots(slots);
       return search.page.getMatchCount();
@@ -134,7 +139,7 @@ public final class IndexSearch {
 
   /**
    * Returns the scan that ends first when all advance in turns. That needs no statistics, and costs
-   * the rows of the cheapest scan for each candidate.
+   * the rows of the cheapest scan for each candidate. If none ends in time, it returns the first.
    */
   private IndexScan selectScan(BitSet slots) {
     List<IndexScan> scans = IndexScan.listCandidates(definition, request, query);
@@ -145,16 +150,17 @@ public final class IndexSearch {
         scans.stream().map(scan -> scan.openCursor(keyspace.getRows(), index)).toList();
     long[] matchCounts = new long[scans.size()];
     try {
-      for (int turn = 0; ; turn = (turn + 1) % scans.size()) {
+      for (int turnCount = 0; turnCount < MAX_SELECTION_ROW_COUNT; turnCount++) {
+        int turn = turnCount % scans.size();
         IndexScan scan = scans.get(turn);
         if (canStop(scan, matchCounts[turn]) || !cursors.get(turn).advance()) {
           return scan;
         }
-        countRows(1);
         if (canStop(scan, Long.MAX_VALUE) && readHit(scan, cursors.get(turn), slots) != null) {
           matchCounts[turn]++;
         }
       }
+      return scans.getFirst();
     } finally {
       cursors.forEach(RowCursor::close);
     }
@@ -182,6 +188,9 @@ public final class IndexSearch {
   private void addHit(SearchHit hit) {
     long previousBytes = page.getSizeBytes();
     page.addHit(hit);
+    if (page.getMatchCount() > maxMatchCount) {
+      throw new SearchException("the index has more than %d records", maxMatchCount);
+    }
     if (page.getSizeBytes() > previousBytes) {
       keyspace.reserveMemory(page.getSizeBytes());
     }

@@ -8,6 +8,7 @@ import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the index rows of each change of a record, in the request that makes it. */
 public final class IndexUpdater implements RecordListener {
@@ -66,5 +67,40 @@ public final class IndexUpdater implements RecordListener {
     boolean hasAllFields = record.isPacked() || keyspace.getOwnership().ownsSlot(record.getSlot());
     (hasAllFields ? derived : RecordIndexRows.createDeferred(definition, record))
         .replaceRows(keyspace, derived.addDeferredRow(keyspace, definition, record));
+  }
+
+  /**
+   * Replaces the rows of an imported record by the one that lists it as deferred. This must precede
+   * any change of its field rows, from which its present rows are derived.
+   */
+  public static void deferImportedRecord(KeyspaceWriter keyspace, RowKey recordKey) {
+    StoredRecord record = findUnpackedRecord(keyspace, recordKey);
+    for (IndexDefinition definition : keyspace.getIndexCatalog().definitions()) {
+      if (RecordIndexRows.findDeferred(keyspace, definition, record) == null) {
+        RecordIndexRows.createDeferred(definition, record)
+            .replaceRows(keyspace, RecordIndexRows.derive(keyspace, definition, record));
+      }
+    }
+  }
+
+  /** Undoes {@link #deferImportedRecord}. A leader before format 7 would never call that again. */
+  public static void indexImportedRecord(KeyspaceWriter keyspace, RowKey recordKey) {
+    StoredRecord record = findUnpackedRecord(keyspace, recordKey);
+    for (IndexDefinition definition : keyspace.getIndexCatalog().definitions()) {
+      RecordIndexRows deferred = RecordIndexRows.findDeferred(keyspace, definition, record);
+      if (deferred != null) {
+        RecordIndexRows.derive(keyspace, definition, record).replaceRows(keyspace, deferred);
+      }
+    }
+  }
+
+  private static @Nullable StoredRecord findUnpackedRecord(
+      KeyspaceWriter keyspace, RowKey recordKey) {
+    byte[] row =
+        keyspace.getIndexCatalog().definitions().isEmpty()
+            ? null
+            : keyspace.getRows().getValue(recordKey);
+    StoredRecord record = row == null ? null : new StoredRecord(recordKey, row);
+    return record == null || record.isPacked() ? null : record;
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IndexedValues(int keyLength, long expiryTime, List<List<byte[]>> values) {
   private static final int MAX_TEXT_BYTES = 1024;
-  private static final int MAX_VALUE_COUNT = 64;
+  static final int MAX_VALUE_COUNT = 64;
 
   /** Returns the values of the hash {@code record}, or null if it exceeds the limits. */
   static @Nullable IndexedValues read(

@@ -21,6 +21,9 @@ public final class RemoteRowChanges {
   private List<RowKey> obsoleteRows = new ArrayList<>();
   private long requiredBytes;
   private long obsoleteBytes;
+  private boolean hasRowsOfLaterStep;
+  private boolean refusesRowsOfLaterStep;
+  private boolean isLoading;
 
   RemoteRowChanges(Consumer<Runnable> undoLog) {
     this.undoLog = undoLog;
@@ -51,6 +54,45 @@ public final class RemoteRowChanges {
     }
   }
 
+  /**
+   * Follows each command of a batch but the first.
+   *
+   * @param earlierRowCount the number of required rows before that command
+   * @throws CommandException if the batch must end before it
+   */
+  public void checkLaterStep(int earlierRowCount) {
+    if (requiredRows.size() > earlierRowCount) {
+      if (refusesRowsOfLaterStep) {
+        throw CommandException.ofRefusal("the command needs rows of a partitioned index");
+      }
+      hasRowsOfLaterStep = true;
+    }
+  }
+
+  /** Returns whether a shorter batch would require fewer rows. */
+  public boolean hasRowsOfLaterStep() {
+    return hasRowsOfLaterStep;
+  }
+
+  /** Applies to the requests from now on; see {@link #checkLaterStep}. */
+  public void setRefusesRowsOfLaterStep(boolean refusesRows) {
+    refusesRowsOfLaterStep = refusesRows;
+  }
+
+  /** Runs {@code change}, which loads a record that may have existed before its indexes. */
+  public void runAsLoad(Runnable change) {
+    isLoading = true;
+    try {
+      change.run();
+    } finally {
+      isLoading = false;
+    }
+  }
+
+  public boolean isLoading() {
+    return isLoading;
+  }
+
   /** The list changes with the request. */
   public List<RowKey> getRequiredRows() {
     return requiredRows;
@@ -65,11 +107,13 @@ public final class RemoteRowChanges {
   }
 
   void addChangesOf(RemoteRowChanges fork) {
+    hasRowsOfLaterStep |= fork.hasRowsOfLaterStep;
     fork.requiredRows.forEach(this::addRequiredRow);
     fork.obsoleteRows.forEach(this::addObsoleteRow);
   }
 
   void beginRequest() {
+    hasRowsOfLaterStep = false;
     if (!isEmpty()) {
       requiredRows = new ArrayList<>();
       obsoleteRows = new ArrayList<>();

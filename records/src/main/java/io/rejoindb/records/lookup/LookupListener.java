@@ -53,7 +53,9 @@ public final class LookupListener implements RecordListener {
     if (Arrays.equals(oldText, newText)) {
       return;
     }
-    if (newText != null && newText.length > MAX_FIELD_BYTES) {
+    if (newText != null
+        && newText.length > MAX_FIELD_BYTES
+        && !keyspace.getRemoteRows().isLoading()) {
       throw CommandException.ofRequestLimit(
           "ERR the partitioned field '%s' has %d bytes; expected at most %d"
               .formatted(

@@ -4,15 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.records.execution.write.WriterHandle;
+import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.row.Encoding;
+import io.rejoindb.records.row.StoredRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +35,9 @@ final class Importer {
   private MoveReply.@Nullable FreeSpace leastFreeSpace;
   private boolean hasRecentBatch = true;
   private boolean isStopped;
+
+  /** The source's last version in the snapshot of the last finished batch, or 0. */
+  private long lastImportedVersion;
 
   Importer(MoveContext context, SlotMove move) {
     this.context = context;
@@ -82,9 +90,22 @@ final class Importer {
       return;
     }
     AtomicBoolean isAccepted = new AtomicBoolean();
-    queue.addTask(keyspace -> isAccepted.set(tryBeginBatch(keyspace, copy)));
+    // The scan may be ahead of the batch's log position, but the previous batch's snapshot is not.
+    // A later record may have been renamed, and its fields would then change under another key.
+    AtomicLong maxSettledVersion = new AtomicLong();
+    queue.addTask(keyspace -> {
+      maxSettledVersion.set(lastImportedVersion);
+      isAccepted.set(tryBeginBatch(keyspace, copy));
+    });
     Predicate<KeyspaceWriter> isActive =
         keyspace -> keyspace.isDryRun() || (isAccepted.get() && findActiveImport(keyspace) != null);
+    addTasks(
+        copy.batch().changedRows().stream()
+            .map(RowBatch.Row::key)
+            .filter(SlotRows::isRecord)
+            .toList(),
+        isActive,
+        (keyspace, keys) -> keys.forEach(key -> IndexUpdater.deferImportedRecord(keyspace, key)));
     // Changes and tokens may be repeated, so they need not be in the entry that has the position.
     addTasks(copy.batch().changedRows(), isActive, this::applyChanges);
     addTasks(
@@ -101,6 +122,37 @@ final class Importer {
             context.writer.runAfterApply(
                 copy.freezeNumber() > 0 ? LogIndex.ZERO : context.getCommittedIndex(),
                 () -> callback.accept(reply)));
+    if (copy.freezeNumber() == 0) {
+      addTasks(
+          listUnpackedHashes(copy.batch().changedRows()),
+          isActive,
+          (keyspace, records) -> indexRecords(keyspace, records, Long.MAX_VALUE));
+      addTasks(
+          listUnpackedHashes(copy.batch().newRows()),
+          isActive,
+          (keyspace, records) ->
+              indexRecords(
+                  keyspace,
+                  records,
+                  keyspace.isDryRun() ? Long.MAX_VALUE : maxSettledVersion.get()));
+    }
+  }
+
+  private static List<StoredRecord> listUnpackedHashes(List<RowBatch.Row> rows) {
+    return rows.stream()
+        .filter(row -> row.value() != null && SlotRows.isRecord(row.key()))
+        .map(row -> new StoredRecord(row.key(), requireNonNull(row.value())))
+        .filter(record -> record.getTypeId() == Encoding.HASH_TYPE_ID && !record.isPacked())
+        .toList();
+  }
+
+  private static void indexRecords(
+      KeyspaceWriter keyspace, List<StoredRecord> records, long maxVersion) {
+    if (keyspace.getFormat().isAtLeast(GroupFormat.V7)) {
+      records.stream()
+          .filter(record -> record.getVersion() <= maxVersion)
+          .forEach(record -> IndexUpdater.indexImportedRecord(keyspace, record.rowKey()));
+    }
   }
 
   private <T> void addTasks(
@@ -159,6 +211,7 @@ final class Importer {
     SlotRows.raiseLastVersion(keyspace, batch.lastVersion());
     ImportRows.writeKeyCount(keyspace, move.id(), keyCount);
     ImportRows.writePosition(keyspace, move.id(), batch.end());
+    lastImportedVersion = batch.lastVersion();
     if (copy.freezeNumber() > 0) {
       SlotTransfers.putMove(keyspace, move.withStep(SlotMove.Step.READY, copy.freezeNumber()));
     }

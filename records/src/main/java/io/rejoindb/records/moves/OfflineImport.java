@@ -74,6 +74,11 @@ public final class OfflineImport {
     });
     for (SlotMove move : openKeyspace().getOwnership().listMoves(slots)) {
       if (!move.isUndecided()) {
+        // The index rows of a record are found through its field rows.
+        processRows(
+            target.getLatestRows(),
+            SlotRows.listRanges(RowFamily.RECORD, move.slots()),
+            SlotRows::dropRow);
         processRows(target.getLatestRows(), SlotRows.listRanges(move.slots()), SlotRows::dropRow);
       }
       writeEntry(keyspace -> SlotTransfers.removeMove(keyspace, move));

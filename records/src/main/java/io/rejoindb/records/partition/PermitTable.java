@@ -25,6 +25,13 @@ final class PermitTable implements RowPermits {
 
   private static final long FULL_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A waiting request with at most this many rows passes those that wait for a full table. */
+  private static final int MAX_SMALL_ROW_COUNT = 16;
+
+  /** The others can fill the table to twice {@link RemoteRowChanges#MAX_REQUIRED_BYTES}. */
+  private static final long MAX_BYTES_WITH_SMALL_REQUESTS =
+      2L * RemoteRowChanges.MAX_REQUIRED_BYTES + (1 << 20);
+
   private final WriterHandle writer;
   private final RowSender sender;
 
@@ -40,6 +47,7 @@ final class PermitTable implements RowPermits {
 
     final long requestNanos = writer.getNanos();
     final List<Runnable> listeners = new ArrayList<>(1);
+    long waitStartNanos = requestNanos;
     boolean isGranted;
     boolean isRevoked;
 
@@ -48,8 +56,8 @@ final class PermitTable implements RowPermits {
     }
 
     @Override
-    public long getRequestNanos() {
-      return requestNanos;
+    public long getWaitStartNanos() {
+      return waitStartNanos;
     }
 
     @Override
@@ -68,10 +76,20 @@ final class PermitTable implements RowPermits {
     this.sender = sender;
   }
 
-  /** Takes all of a request's rows or none, so that large requests cannot displace each other. */
   @Override
   public @Nullable PendingPermit requestPermits(List<RowKey> rows) {
-    boolean wasFull = isFull();
+    return requestPermits(
+        rows,
+        rows.size() <= MAX_SMALL_ROW_COUNT ? sizeBytes > MAX_BYTES_WITH_SMALL_REQUESTS : isFull());
+  }
+
+  @Override
+  public void prefetchPermits(List<RowKey> rows) {
+    var _ = requestPermits(rows, isFull());
+  }
+
+  /** Takes all of a request's rows or none, so that large requests cannot displace each other. */
+  private @Nullable PendingPermit requestPermits(List<RowKey> rows, boolean wasFull) {
     Permit oldestPending = null;
     for (RowKey row : rows) {
       SlotEpoch slotEpoch =
@@ -86,7 +104,7 @@ final class PermitTable implements RowPermits {
         permit = requestPermit(row, slotEpoch);
       }
       if (!permit.isGranted
-          && (oldestPending == null || permit.requestNanos - oldestPending.requestNanos < 0)) {
+          && (oldestPending == null || permit.waitStartNanos - oldestPending.waitStartNanos < 0)) {
         oldestPending = permit;
       }
     }
@@ -123,8 +141,11 @@ final class PermitTable implements RowPermits {
     permits.put(row, permit);
     scheduleExpiry();
 
+    RowOperation put =
+        new RowOperation(RowOperation.Kind.PUT, row, Stamps.getPutStamp(writer.getKeyspace()));
+    permit.waitStartNanos -= sender.measureSilenceNanos(put.getSlot());
     sender.sendOperation(
-        new RowOperation(RowOperation.Kind.PUT, row, Stamps.getPutStamp(writer.getKeyspace())),
+        put,
         () -> permit.isRevoked,
         result -> {
           permit.isGranted = result == RowOperation.Result.DONE;

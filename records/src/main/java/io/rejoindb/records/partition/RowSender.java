@@ -19,10 +19,16 @@ final class RowSender {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A group that has executed no batch for this long is presumed to be down. */
+  private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final WriterHandle writer;
   private final PartitionPort port;
   private List<Call> unsentCalls = new ArrayList<>();
   private long cleanupBytes;
+
+  /** When each group got the first batch after the last one that it has executed. */
+  private final Map<GroupId, Long> unansweredNanosByGroup = new TreeMap<>();
 
   private record Call(
       RowOperation operation,
@@ -45,6 +51,13 @@ final class RowSender {
       });
     }
     unsentCalls.add(new Call(operation, isCancelled, callback));
+  }
+
+  /** Returns for how long the owner of {@code slot} has been silent, or 0 if not for long. */
+  long measureSilenceNanos(int slot) {
+    Long startNanos = unansweredNanosByGroup.get(port.findOwner(slot));
+    long silenceNanos = startNanos == null ? 0 : writer.getNanos() - startNanos;
+    return silenceNanos < MIN_SILENCE_NANOS ? 0 : silenceNanos;
   }
 
   /** Sends a check or a removal with bounded time and memory. The sweep finds what it misses. */
@@ -107,10 +120,16 @@ final class RowSender {
   }
 
   private void sendBatch(GroupId group, List<Call> calls, long retryDelayNanos) {
+    unansweredNanosByGroup.putIfAbsent(group, writer.getNanos());
     port.sendRequest(
         group,
         new PartitionRequest.Execute(calls.stream().map(Call::operation).toList()),
-        reply -> handleReply(calls, reply, retryDelayNanos));
+        reply -> {
+          if (reply instanceof PartitionReply.Executed) {
+            unansweredNanosByGroup.remove(group);
+          }
+          handleReply(calls, reply, retryDelayNanos);
+        });
   }
 
   private void handleReply(List<Call> calls, PartitionReply reply, long retryDelayNanos) {

@@ -47,6 +47,20 @@ public final class SearchPage {
         "the hits exceed %d bytes; lower LIMIT, or use RETURN or NOCONTENT", MAX_SIZE_BYTES);
   }
 
+  /**
+   * Returns whether {@code reply} is the error of a page, or of a group's read, that is too large.
+   */
+  public static boolean isSizeError(Reply reply) {
+    return reply instanceof Reply.SimpleError error
+        && (error.message().startsWith("ERR the hits exceed ")
+            || error.message().startsWith("ERR the request reads more than "));
+  }
+
+  /** Returns whether {@code other} has hits of the same keys and sort values. */
+  public boolean hasSameHits(SearchPage other) {
+    return hits.size() == other.hits.size() && hits.containsAll(other.hits);
+  }
+
   public long getSizeBytes() {
     return sizeBytes;
   }

@@ -29,6 +29,7 @@ class IndexMutationTest extends SeededMutationTest {
           a group answers for hidden slots ~ IndexSearch ~ && slots.get(HashSlots.computeSlot(key)) ~ && true ~ Queries.*
           a query ignores expiry ~ IndexSearch ~ !keyspace.isExpired(indexed.expiryTime()) ~ true ~ GatewayHidesFaults
           a source drops field rows before their record ~ Dropper ~ isDroppingRecords = !context ~ isDroppingRecords = false && !context ~ IndexRowsMatchRecords|Queries.*|GatewayHidesFaults
+          a target changes the fields of an indexed record ~ Importer ~ IndexUpdater.deferImportedRecord(keyspace, key) ~ {} ~ IndexRowsMatchRecords|Queries.*|GatewayHidesFaults
           an incomplete index answers ~ IndexCommands ~ definition) != null) { ~ definition) != null && false) { ~ Queries.*
           two changes of one version succeed ~ IndexCommands ~ !isNew || catalog ~ true || catalog ~ GatewayHidesFaults|BuildsFinish
           """)

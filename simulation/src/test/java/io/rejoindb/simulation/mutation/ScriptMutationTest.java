@@ -23,7 +23,7 @@ class ScriptMutationTest extends SeededMutationTest {
       textBlock =
           """
           a limit keeps the effects ~ ScriptRun ~ throw CommandException.ofRequestLimit( ~ return Reply.error(
-          a transaction continues after a limit ~ handler.TransactionRunner ~ failure.toNestedReply() ~ failure.toReply()
+          a transaction continues after a limit ~ handler.TransactionRunner ~ failure.toExecElement() ~ failure.toReply()
           a script catches a cache miss ~ CommandCaller ~ reply = failure.toNestedReply(); ~ reply = failure.toNestedReply(); } catch (io.rejoindb.store.CacheMissException miss) { return Reply.NULL;
           """)
   void randomLoadExposesMutant(

@@ -7,6 +7,7 @@ import io.rejoindb.records.execution.session.MeteredRows;
 import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.execution.session.WorkLimitException;
 import io.rejoindb.records.keyspace.KeyspaceFork;
+import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.records.request.Request;
 import io.rejoindb.records.request.SlotScope;
@@ -32,6 +33,7 @@ final class LongWrite {
   final BitSet valueSlots;
   final boolean listsOtherKeys;
   private final Request request;
+  private final boolean shortensBatch;
   private final Semaphore unlimitedWorkPermits;
 
   /** Is set from the start of an attempt until its result has been used. */
@@ -69,6 +71,7 @@ final class LongWrite {
     this.queue = queue;
     this.unlimitedWorkPermits = unlimitedWorkPermits;
     request = queue.getFirstRequest();
+    shortensBatch = queue.shortensBatch;
     slots = request.listSlots();
     valueSlots = request.listValueSlots();
     listsOtherKeys = request.getScope().otherSlots() == SlotScope.Access.LISTS_KEYS;
@@ -144,7 +147,9 @@ final class LongWrite {
         context.tryReadSnapshot(snapshot -> {
           MeteredRows rows = new MeteredRows(snapshot, this::mustStop);
           try {
-            request.execute(requireNonNull(fork).openWriter(rows));
+            KeyspaceWriter writer = requireNonNull(fork).openWriter(rows);
+            writer.getRemoteRows().setRefusesRowsOfLaterStep(shortensBatch);
+            request.execute(writer);
             isAborted = false;
           } catch (WorkLimitException _) {
             // The request is refused, or waits for a permit.

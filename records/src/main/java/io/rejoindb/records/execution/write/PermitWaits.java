@@ -30,6 +30,12 @@ final class PermitWaits {
   /** A router retries the request, and meanwhile its other clients do not wait behind it. */
   private static final long SHARED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A request that has waited this long gives up its staged values, for which all others wait. */
+  private static final long MAX_STAGED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** The same for its fork, of which there are several, and which is costly to repeat. */
+  private static final long MAX_FORKED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int MAX_LOOKAHEAD_COUNT = 512;
   private static final long MAX_LOOKAHEAD_WORK_BYTES = 2 << 20;
 
@@ -41,6 +47,8 @@ final class PermitWaits {
   private final TaskLoop loop;
   private final KeyspaceWriter keyspace;
   private final WriteScheduler scheduler;
+  private final ValueStager stager;
+  private final LongWriteRunner longWrites;
 
   /** Ends the wait before the executor would report an overload. */
   private final long directTimeoutNanos;
@@ -50,7 +58,14 @@ final class PermitWaits {
 
   /** The waits of one request, which may need other rows in each attempt. */
   private static final class Wait {
-    final long startNanos;
+    long startNanos;
+
+    /** The hash code of the rows of the previous attempt, if there was one. */
+    @Nullable Integer rowsHash;
+
+    /** Whether the request was moved to a fork, because its rows differ in each attempt. */
+    boolean wasMovedToFork;
+
     List<RowKey> rows = List.of();
 
     /** Is set while the queue is suspended. */
@@ -61,7 +76,14 @@ final class PermitWaits {
     }
   }
 
-  PermitWaits(SessionContext context, KeyspaceWriter keyspace, WriteScheduler scheduler) {
+  PermitWaits(
+      SessionContext context,
+      KeyspaceWriter keyspace,
+      WriteScheduler scheduler,
+      ValueStager stager,
+      LongWriteRunner longWrites) {
+    this.stager = stager;
+    this.longWrites = longWrites;
     this.context = context;
     this.keyspace = keyspace;
     this.scheduler = scheduler;
@@ -90,22 +112,73 @@ final class PermitWaits {
 
     long nowNanos = loop.getNanos();
     Wait wait = waits.computeIfAbsent(queue, _ -> new Wait(nowNanos));
-    wait.rows = List.copyOf(changes.getRequiredRows());
+    List<RowKey> rows = List.copyOf(changes.getRequiredRows());
+    boolean canShortenBatch = changes.hasRowsOfLaterStep();
     keyspace.rollBackRequest();
+    if (tryMoveToFork(queue, wait, rows)) {
+      return false;
+    }
+    long pendingNanos = nowNanos - pending.getWaitStartNanos();
     long remainingNanos =
         queue.getFirstRequest().getPosition().isShared()
-            ? SHARED_TIMEOUT_NANOS
-                - Math.max(nowNanos - wait.startNanos, nowNanos - pending.getRequestNanos())
+            ? SHARED_TIMEOUT_NANOS - Math.max(nowNanos - wait.startNanos, pendingNanos)
             : directTimeoutNanos - (nowNanos - wait.startNanos);
+    if (remainingNanos <= 0 && canShortenBatch) {
+      queue.shortensBatch = true;
+      longWrites.removeRequest(queue);
+      scheduler.resumeInTurn(queue);
+      return false;
+    }
     if (remainingNanos <= 0) {
       queue.getFirstRequest().refuseExecution(TIMEOUT_ERROR);
       return true;
     }
-
+    remainingNanos = Math.min(remainingNanos, releaseResourcesIfDue(queue, pendingNanos));
+    wait.rows = rows;
     wait.timer = loop.scheduleTask(remainingNanos, () -> resumeQueue(queue, wait));
     awaitPermit(queue, wait, pending);
     lookAhead(queue);
     return false;
+  }
+
+  /**
+   * Moves a request whose {@code rows} differ from those of its last attempt, as with a tag from
+   * the time, to a fork. That is executed once, and only its merge waits.
+   */
+  private boolean tryMoveToFork(WriteQueue queue, Wait wait, List<RowKey> rows) {
+    boolean hasOtherRows = wait.rowsHash != null && wait.rowsHash != rows.hashCode();
+    wait.rowsHash = rows.hashCode();
+    if (!hasOtherRows
+        || wait.wasMovedToFork
+        || queue.shortensBatch
+        || longWrites.isAdmitted(queue)
+        || queue.getFirstRequest().isLoopTask()) {
+      return false;
+    }
+    wait.wasMovedToFork = true;
+    wait.startNanos = loop.getNanos();
+    longWrites.addRequest(queue);
+    return true;
+  }
+
+  /**
+   * Takes the staged values and the fork from a request that has waited for too long; its next
+   * attempt gets them again. Otherwise returns the time until that is due. It may miss the cache.
+   */
+  private long releaseResourcesIfDue(WriteQueue queue, long pendingNanos) {
+    long maxNanos =
+        stager.isOwner(queue)
+            ? MAX_STAGED_WAIT_NANOS
+            : longWrites.isAdmitted(queue) ? MAX_FORKED_WAIT_NANOS : 0;
+    if (pendingNanos < maxNanos) {
+      return maxNanos - pendingNanos;
+    }
+    if (maxNanos > 0) {
+      stager.endStaging(queue);
+      longWrites.removeRequest(queue);
+      queue.hasWaitedForPermit = true;
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Forgets the first request of {@code queue}. If that waits, the queue is not resumed. */
@@ -140,7 +213,7 @@ final class PermitWaits {
           List<List<RowKey>> rowsByRequest = new ArrayList<>();
           if (context.tryReadSnapshot(rows -> runDryRuns(fork, rows, dryRuns, rowsByRequest))) {
             loop.execute(() -> {
-              rowsByRequest.forEach(getPermits()::requestPermits);
+              rowsByRequest.forEach(getPermits()::prefetchPermits);
               queue.isLookingAhead = false;
               queue.lookaheadEndCount = firstCount + rowsByRequest.size();
               lookAhead(queue);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public interface RowPermits {
   /** A permit that has been requested, but not granted. */
   interface PendingPermit {
-    long getRequestNanos();
+    /** Returns when it was requested, or since when its group had been silent by then. */
+    long getWaitStartNanos();
 
     /** Runs {@code listener} in a later task, once the permit is granted or revoked. */
     void addListener(Runnable listener);
@@ -21,6 +22,9 @@ public interface RowPermits {
 
   /** Requests the missing permits of {@code rows}, and returns the oldest pending one, if any. */
   @Nullable PendingPermit requestPermits(List<RowKey> rows);
+
+  /** Like {@link #requestPermits}, for a request whose turn has not come. */
+  void prefetchPermits(List<RowKey> rows);
 
   /** Takes the changes of a request that has just been executed with all its permits. */
   void recordChanges(RemoteRowChanges changes);

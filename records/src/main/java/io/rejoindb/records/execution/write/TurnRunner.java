@@ -57,7 +57,7 @@ final class TurnRunner {
     this.fetcher = fetcher;
     this.stager = stager;
     longWrites = new LongWriteRunner(context, keyspace.getForks(), stager, scheduler, window);
-    permitWaits = new PermitWaits(context, keyspace, scheduler);
+    permitWaits = new PermitWaits(context, keyspace, scheduler, stager, longWrites);
     port = context.port();
     maxLoopWorkBytes = context.options().maxLoopWorkBytes();
   }
@@ -189,6 +189,7 @@ final class TurnRunner {
         return false;
       }
     } else {
+      keyspace.getRemoteRows().setRefusesRowsOfLaterStep(queue.shortensBatch);
       meter.limitWork(isLimited ? maxLoopWorkBytes : MeteredRows.NO_LIMIT);
       try {
         queue.getFirstRequest().execute(keyspace);

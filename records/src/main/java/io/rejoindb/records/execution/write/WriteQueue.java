@@ -53,6 +53,9 @@ public final class WriteQueue {
   /** Whether the first request has given its fork up to wait for a permit of unlimited work. */
   boolean hasWaitedForPermit;
 
+  /** Whether the first request, a batch, ends before a later command that needs remote rows. */
+  boolean shortensBatch;
+
   /** The {@link #executedCount} up to which {@link PermitWaits#lookAhead} has covered requests. */
   long lookaheadEndCount;
 
@@ -153,6 +156,7 @@ public final class WriteQueue {
     missCount = 0;
     needsFork = false;
     hasWaitedForPermit = false;
+    shortensBatch = false;
     if (isEmpty() && !laterBatches.isEmpty()) {
       Batch next = laterBatches.remove();
       addBatch(next.requests, next.arrivalNanos);
