@@ -17,4 +17,7 @@ same holds while the quickest recent round trips to a majority take over a secon
 **Test.** `UncertainTimeTest`. `AgreedTimeTest.keyExpiresOnlyWhenAMajorityHasReachedItsTime` expected the old answers. It now checks that the
 keys still exist once the clocks agree again. `keyOutlivesTheFastestClockAndATimeToLiveStartsAtIt` keeps the old assertions, with clocks a second apart.
 
+**Why the witness's clock is no remedy.** With it, three of the four remaining clocks would agree. But two wrong data clocks and a wrong witness, beside one correct member, give the same four readings, and must expire no key: `LEAD_WITH_WRONG_CLOCKS` has those three wrong.
+Serving in one case means a loss in the other.
+
 **Open.** `ClockErrorTest.timeIsCertainDespiteOneWrongClockWhileTwoMembersAreDown` is expected to fail, and shows what remains.

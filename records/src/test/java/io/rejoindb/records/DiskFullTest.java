@@ -30,7 +30,8 @@ class DiskFullTest extends ServingFixture {
     isMounted =
         runCommand(
             "mount", "-t", "tmpfs", "-o", "size=" + VOLUME_BYTES, "tmpfs", volume.toString());
-    assumeTrue(isMounted, "mounting a tmpfs needs root");
+    assumeTrue(isMounted || "true".equals(System.getenv("CI")), "mounting a tmpfs needs root");
+    assertThat(isMounted).as("a tmpfs is mounted").isTrue();
     callAll(KEY_COUNT, index -> "SET k" + index + " " + (index + "x").repeat(1000));
   }
 

@@ -1,6 +1,6 @@
 package io.rejoindb.acceptance.upgrade;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
 
 import io.rejoindb.acceptance.fixture.Cli;
 import io.rejoindb.testbed.cluster.Launcher;
@@ -26,9 +26,9 @@ final class Installation {
     selectLauncher(launcher);
   }
 
-  /** Returns the launcher that {@code variable} names, or skips the test. */
+  /** Returns the launcher that {@code variable} names, or skips the test outside CI. */
   static Path getLauncherOf(String variable) throws IOException {
-    assumeTrue(System.getenv(variable) != null, variable + " is not set");
+    ExternalPrograms.requireCondition(variable + " is set", System.getenv(variable) != null);
     return Path.of(System.getenv(variable)).toRealPath();
   }
 

@@ -1,5 +1,7 @@
 package io.rejoindb.backup.restore;
 
+import static java.util.Objects.requireNonNullElseGet;
+import io.rejoindb.config.SlotOwnership;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminException;
@@ -86,7 +88,7 @@ public final class RestoredStore implements AutoCloseable {
     } catch (AdminException damage) {
       RestorePoint earlier = point.findEarlierEquivalent(group).orElseThrow(() -> damage);
       try {
-        return open(earlier, group, workDirectory);
+        return openEquivalent(earlier, point.readOwnership(group), group, workDirectory);
       } catch (AdminException failure) {
         throw new AdminException(
             "%s; %s cannot replace it: %s"
@@ -108,6 +110,20 @@ public final class RestoredStore implements AutoCloseable {
       restored.close();
       throw failure;
     }
+  }
+
+  /** The replay of {@code earlier} tolerates a gap if the group had no slots before it. */
+  private static RestoredStore openEquivalent(
+      RestorePoint earlier, SlotOwnership expected, GroupId group, Path workDirectory)
+      throws IOException {
+    RestoredStore restored = open(earlier, group, workDirectory);
+    if (restored.gap != null || !restored.ownedSlots.equals(expected.getOwnedSlots())) {
+      restored.close();
+      throw requireNonNullElseGet(
+          restored.gap,
+          () -> new AdminException("its replay gives group " + group + " other slots"));
+    }
+    return restored;
   }
 
   /** Like {@link #open}, but requires a complete replay, and tells damage from other failures. */

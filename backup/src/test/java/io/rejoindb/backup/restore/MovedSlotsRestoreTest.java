@@ -388,6 +388,29 @@ class MovedSlotsRestoreTest {
     assertThat(layout.getGroups()).hasSize(3);
   }
 
+  @Test
+  void anEarlierBackupWithoutTheSlotsDoesNotReplaceADamagedOneAcrossAGap() throws IOException {
+    cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), cluster.getGroup(2), 3, 3);
+    archiveAllGroups(4);
+    cluster.createBackup(5);
+    for (Path file : Directories.listTree(backups.resolve("archive/group-2"))) {
+      if (Files.isRegularFile(file)) {
+        Files.delete(file);
+      }
+    }
+    cluster.getGroup(2).restartArchiver();
+    archiveAllGroups(10);
+    Path table = listFiles(backups.resolve("backup-000002/group-2"), ".sst").getFirst();
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[0] ^= 1;
+    Files.delete(table);
+    Files.write(table, bytes);
+
+    assertThatThrownBy(
+            () -> RestoredStore.open(cluster.selectTime(7), new GroupId(2), directory).close())
+        .hasMessageContainingAll("is damaged", "backup-000001 cannot replace it");
+  }
+
   private ClusterConfig restoreConfig(int basePort) throws IOException {
     return restoreConfig(basePort, cluster.selectTime(7));
   }

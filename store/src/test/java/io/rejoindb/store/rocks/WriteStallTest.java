@@ -107,7 +107,9 @@ class WriteStallTest {
     Process mount =
         new ProcessBuilder("mount", "-t", "tmpfs", "-o", "size=" + VOLUME_BYTES, "tmpfs", path)
             .start();
-    assumeTrue(mount.waitFor() == 0, "mounting a tmpfs needs root");
+    boolean isMounted = mount.waitFor() == 0;
+    assumeTrue(isMounted || "true".equals(System.getenv("CI")), "mounting a tmpfs needs root");
+    assertThat(isMounted).as("a tmpfs is mounted").isTrue();
     try {
       fixture.directory = directory;
       fixture.openStore();
