@@ -1,8 +1,7 @@
 package io.rejoindb.acceptance.upgrade;
 
-import io.rejoindb.acceptance.fixture.ExternalPrograms;
-
 import io.rejoindb.acceptance.fixture.Cli;
+import io.rejoindb.acceptance.fixture.ExternalPrograms;
 import io.rejoindb.testbed.cluster.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;

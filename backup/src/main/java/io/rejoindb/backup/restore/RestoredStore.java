@@ -1,8 +1,7 @@
 package io.rejoindb.backup.restore;
 
-import static java.util.Objects.requireNonNullElseGet;
-import io.rejoindb.config.SlotOwnership;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.rejoindb.admin.AdminException;
 import io.rejoindb.backup.point.GroupReplay;
@@ -12,6 +11,7 @@ import io.rejoindb.backup.repository.BackupManifest;
 import io.rejoindb.backup.repository.BackupManifest.GroupBackup;
 import io.rejoindb.backup.repository.BackupRepository;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.DataEntry;
 import io.rejoindb.consensus.model.GroupId;

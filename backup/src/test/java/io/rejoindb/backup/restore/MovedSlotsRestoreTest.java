@@ -393,13 +393,12 @@ class MovedSlotsRestoreTest {
     cluster.moveSlots(MOVED_SLOTS, cluster.getGroup(0), cluster.getGroup(2), 3, 3);
     archiveAllGroups(4);
     cluster.createBackup(5);
+    archiveAllGroups(10);
     for (Path file : Directories.listTree(backups.resolve("archive/group-2"))) {
       if (Files.isRegularFile(file)) {
         Files.delete(file);
       }
     }
-    cluster.getGroup(2).restartArchiver();
-    archiveAllGroups(10);
     Path table = listFiles(backups.resolve("backup-000002/group-2"), ".sst").getFirst();
     byte[] bytes = Files.readAllBytes(table);
     bytes[0] ^= 1;

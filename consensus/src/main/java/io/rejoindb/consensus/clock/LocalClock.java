@@ -2,10 +2,10 @@ package io.rejoindb.consensus.clock;
 
 import static io.rejoindb.consensus.model.ClockReadings.isDiscontinuity;
 import static io.rejoindb.consensus.model.ClockReadings.toMicros;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.ClockAgreement;
+import io.rejoindb.consensus.model.ClockReadings;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.port.WallClock;
@@ -53,7 +53,7 @@ public final class LocalClock {
     if (isDiscontinuity(elapsedNanos, nowWallMicros - wallMicros, getMaxGapNanos())) {
       long previousMicros = suspendedMicros;
       suspendedMicros = wallClock.readSuspendedMicros();
-      suspendedNanos = MICROSECONDS.toNanos(suspendedMicros - previousMicros);
+      suspendedNanos = ClockReadings.toNanos(suspendedMicros - previousMicros);
       uptimeNanos += getMaxGapNanos();
       continuousSinceMicros = getUptimeMicros();
     } else {

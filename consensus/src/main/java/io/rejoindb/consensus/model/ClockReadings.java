@@ -24,6 +24,10 @@ public final class ClockReadings {
         || Math.abs(elapsedWallMicros - toMicros(elapsedNanos)) > MAX_DIVERGENCE_MICROS;
   }
 
+  public static long toNanos(long micros) {
+    return micros * NANOS_PER_MICRO;
+  }
+
   public static long toMicros(long nanos) {
     return nanos / NANOS_PER_MICRO;
   }
