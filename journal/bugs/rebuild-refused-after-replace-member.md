@@ -6,6 +6,9 @@
 
 **Cause.** Without any membership, the initial names count as the members.
 
-**Open.** No fix has been tried yet. The names could come from the address file or from other groups' gossip.
+**Fix.** An initial name without an address counts as replaced by a further name that the address file lists, or that answers. `status` and the seats of the base log use the same names.
+A name that is merely missing from the file still counts. So does a retired one that a template resolves, since nothing tells it from a stopped member; the refusal now names `--lost-member`.
 
-**Test.** `GroupRebuildTest.doesNotWaitForANameThatTheAddressFileHasRetired` is expected to fail.
+**Cost.** None.
+
+**Test.** `GroupRebuildTest.doesNotWaitForANameThatTheAddressFileHasRetired`.

@@ -47,7 +47,7 @@ record ForcedRecoveryCheck(GroupView view, Set<MemberName> lostMembers) {
     List<Observation> silent = findUnnamed(Observation::isStateUnknown);
     if (!silent.isEmpty() && GroupAnalysis.analyze(view).unknown()) {
       throw new AdminException(
-          "the state of group %s is unknown, and it may be serving: %s gave no status (%s); nothing was changed"
+          "the state of group %s is unknown, and it may be serving: %s gave no status (%s); nothing was changed. Pass --lost-member for each name that is retired or gone for good"
               .formatted(view.group(), formatNames(silent), silent.getFirst().failure()));
     }
   }

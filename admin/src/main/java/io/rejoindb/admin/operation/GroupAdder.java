@@ -109,10 +109,10 @@ public final class GroupAdder {
         OwnershipSurvey.waitUntil(
             client,
             candidate ->
-                candidate.hasConfirmedGroupBefore(batch)
+                candidate.hasCompleteLogsBefore(batch, client.getConfig().getLayout())
                         || candidate.getGroups().containsAll(earlierGroups)
                     ? Optional.empty()
-                    : Optional.of("a leader in an existing group, whose log lists the groups"),
+                    : Optional.of("leaders in the existing groups, whose logs list the groups"),
             poller);
     if (survey.namesAnyGroupOf(batch)) {
       throw new AdminException(

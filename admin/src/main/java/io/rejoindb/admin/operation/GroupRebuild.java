@@ -1,5 +1,6 @@
 package io.rejoindb.admin.operation;
 
+import io.rejoindb.consensus.model.Seat;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
@@ -69,7 +70,7 @@ record GroupRebuild(AdminClient client, GroupId group, RebuildSource source) {
           () -> fetchHistoryId(recipient));
     }
     List<MemberName> members =
-        Stream.concat(runningNames.stream(), view.layout().getMembers(group).stream())
+        Stream.concat(runningNames.stream(), view.getSeats().stream().filter(seat -> !seat.isWitness()).map(Seat::name))
             .distinct()
             .limit(groupSize)
             .sorted()

@@ -31,7 +31,7 @@ public final class GroupRemover {
     boolean isPending =
         BootstrapFile.findPendingBatch(config)
             .filter(batch -> batch.getGroups().contains(group))
-            .filter(survey::hasConfirmedGroupBefore)
+            .filter(batch -> survey.hasCompleteLogsBefore(batch, config.getLayout()))
             .filter(batch -> !survey.namesAnyGroupOf(batch))
             .isPresent();
     List<MemberName> names = listProcesses(client.observeGroup(group));

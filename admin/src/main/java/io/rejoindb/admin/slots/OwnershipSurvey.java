@@ -1,5 +1,6 @@
 package io.rejoindb.admin.slots;
 
+import io.rejoindb.config.ClusterLayout;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -170,11 +171,21 @@ public final class OwnershipSurvey {
                     && !getOwnership(group).assignments().isEmpty()));
   }
 
-  /** Returns whether a group before {@code batch} is confirmed, so that its log is complete. */
-  public boolean hasConfirmedGroupBefore(GroupBatch batch) {
-    return getGroups().stream()
-        .anyMatch(
-            group -> group.value() < batch.firstId() && !getOwnership(group).needsConfirmation());
+  /**
+   * Returns whether the confirmed logs before {@code batch} name every group that has had slots.
+   * Before the first ballot, only the source of a move names its target.
+   */
+  public boolean hasCompleteLogsBefore(GroupBatch batch, ClusterLayout layout) {
+    List<GroupId> earlierGroups =
+        layout.getGroups().stream().filter(group -> group.value() < batch.firstId()).toList();
+    List<SlotOwnership> confirmed =
+        earlierGroups.stream()
+            .filter(this::hasLeader)
+            .map(this::getOwnership)
+            .filter(own -> !own.needsConfirmation())
+            .toList();
+    return confirmed.size() == earlierGroups.size()
+        || confirmed.stream().anyMatch(own -> own.ballotState().hasAssignment());
   }
 
   /** Returns the groups that have a leader, in order. */

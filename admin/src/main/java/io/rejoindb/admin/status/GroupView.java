@@ -1,5 +1,6 @@
 package io.rejoindb.admin.status;
 
+import java.util.Iterator;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.ClusterLayout;
@@ -145,11 +146,30 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .map(Membership::seats)
         .orElseGet(() ->
             Stream.concat(
-                    layout.getMembers(group).stream()
+                    listPresumedMembers().stream()
                         .map(name -> Seat.createAbsent(name, MemberKind.DATA)),
                     layout.getWitnesses(group).stream()
                         .map(name -> Seat.createAbsent(name, MemberKind.WITNESS)))
                 .toList());
+  }
+
+  /**
+   * Returns the initial members. Those that the address file has dropped count as replaced by the
+   * other names that it lists or that answer, as far as there are any.
+   */
+  private List<MemberName> listPresumedMembers() {
+    List<MemberName> initialNames = layout.getMembers(group);
+    Iterator<MemberName> successors =
+        observations.stream()
+            .map(Observation::name)
+            .filter(name -> layout.parseGroup(name).isPresent() && !initialNames.contains(name))
+            .distinct()
+            .iterator();
+    List<MemberName> names = new ArrayList<>();
+    for (MemberName name : initialNames) {
+      names.add(getObservation(name).address() == null && successors.hasNext() ? successors.next() : name);
+    }
+    return names;
   }
 
   /** Returns whether the membership, the layout or the address file has {@code name}. */

@@ -41,9 +41,6 @@ class GroupRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a membership, the initial names count as members",
-      withExceptions = AssertionError.class)
   void doesNotWaitForANameThatTheAddressFileHasRetired() {
     FakeProcess successor = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
     cluster.readAddresses().put(successor.name, successor.address);

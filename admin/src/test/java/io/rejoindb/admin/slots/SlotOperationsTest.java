@@ -268,6 +268,19 @@ class SlotOperationsTest {
         .hasMessageContaining("group 0 has no leader");
   }
 
+  /** Group 1 is down, and may have released slots to the added group before the first ballot. */
+  @Test
+  void oneLogWithoutABallotShowsNoAdditionToBePending(@TempDir Path directory) throws IOException {
+    FakeCluster grown = createPendingAddition(directory, 2);
+    grown.setLeader(new GroupId(1), null);
+    Poller poller = FakeCluster.createPoller(Duration.ZERO);
+
+    assertThatThrownBy(() -> GroupRemover.removeGroup(grown.client, new GroupId(2), poller))
+        .hasMessageContaining("group 1 has no leader");
+    assertThatThrownBy(() -> GroupAdder.createGroups(grown.client, poller))
+        .hasMessageContaining("leaders in the existing groups");
+  }
+
   @Test
   void copiedBootstrapFileCreatesNoGroupThatALogNames(@TempDir Path directory) throws IOException {
     FakeCluster grown = createPendingAddition(directory);
@@ -292,7 +305,11 @@ class SlotOperationsTest {
 
   /** Returns a cluster of one group, and of two added ones whose processes do not run. */
   private static FakeCluster createPendingAddition(Path directory) throws IOException {
-    ClusterLayout layout = new ClusterLayout("orders", 1, 3, 0).withAddedGroups(2);
+    return createPendingAddition(directory, 1);
+  }
+
+  private static FakeCluster createPendingAddition(Path directory, int initialGroupCount) throws IOException {
+    ClusterLayout layout = new ClusterLayout("orders", initialGroupCount, 3, 0).withAddedGroups(2);
     FakeCluster grown = FakeCluster.createHealthy(directory, layout);
     grown.config.writeLayout(layout);
     ConfigCreator.createBootstrapFile(
