@@ -9,7 +9,7 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [supersession-and-declarations](supersession-and-declarations.md): Two holes in the protocol: clones that were never superseded, and revived declarations
 - [misplaced-volumes](misplaced-volumes.md): How swapped volumes lost writes in 0.1.0, and the donor rule
 - [outside-evidence](outside-evidence.md): Empty volumes, waiting for observers, and proof that arrives after a recovery
-- [observer-rounds](observer-rounds.md): Why counting the seats of the latest answered log keeps retired names out of a quorum
+- [observer-rounds](observer-rounds.md): Why the quorums of observers intersect, despite retired names and changes of the group list, and what they cannot prevent
 - [zone-loss-during-restart](zone-loss-during-restart.md): Why a planned stop waits after a zone has failed, and an unsafe shortcut
 - [suspended-seats](suspended-seats.md): A state between learner and absent, which survives both a restart and a failure of a third member
 - [witness-removal](witness-removal.md): How three data voters go on without their witness

@@ -767,3 +767,10 @@ The check of `BLOCKING` required service within 400 ms and in order, even if one
 The 400 ms stay. During the check, disks take at most 20 ms. A round that fails while a leader changes must still serve every waiter, and is repeated, at most twice. A round without a change must pass.
 
 `ReroutingAnnouncementTest.reelectedLeaderAnnouncesNothing` now starts from the preceding term: after a gap, another member may have led.
+
+## Quorums of observers
+
+- `SiteTest` expects six more steady messages in 10 s, which are the leaders' announcements. The width of its range is unchanged.
+- `GossipTest.answersWatermarkAfterColdRestartOfEveryProcess` polls with a short timeout, since a fetch beside a serving leader has no quorum.
+- `OutdatedGroupChangesTest.memberWithTheCurrentFileJoinsNoRecoveryWithoutObservers` requires the wait and then the refusal, instead of a minute without a leader. It and the other former expected failures here wait for the usual timeout.
+- `SlotMapConfirmerTest.confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader` also gives the leader's gossip its ownership, as a server does.

@@ -44,3 +44,7 @@ A snapshot [no longer replaces](snapshot-replaces-committed-entries.md) the data
 
 **Outcome.** Every recovery now waits for a majority of its observers, which closes the second way and narrows the others. Proof that arrives later stops the group.
 The rest is among the [limits](../../docs/guarantees.md#limits). See [outside evidence](../outside-evidence.md).
+
+**Observers that hear a leader.** Copies of an idle group passed the watermarks. A serving leader now tells its three neighbors so each second, and a recovery waits while one of them has heard that within 2.5 s on an open connection.
+The leader waits for nothing, so no group's outage stops another. A crash closes the connection, and a leader that stops serving says so at once. Only a leader that falls silent delays a recovery, by up to 2.5 s.
+It costs 0.6 messages a second for each replica, in peer protocol 5. The mutant is `OBSERVERS_IGNORE_SERVING_LEADER`. What remains has [no fix that keeps groups independent](../observer-rounds.md#what-observers-cannot-prevent).

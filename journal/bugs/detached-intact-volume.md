@@ -49,3 +49,5 @@ Any other recovery takes 3 s longer if a witness is down and not yet `ABSENT`.
 **Outcome.** An empty volume now counts only beside a matching witness voter or a declaration, which closes the case of the `ABSENT` witness and of groups without one.
 The argument above was wrong in one step: the second run need not recover *unattended*. A rolled-back witness was [closed later](rolled-back-witness-loses-write.md). Three matching copies remain, as a [limit](../../docs/guarantees.md#limits).
 See [outside evidence](../outside-evidence.md).
+
+The observers now [save in turn](../observer-rounds.md#what-observers-cannot-prevent), which shortens the exposed interval from 6 s to 2 s.

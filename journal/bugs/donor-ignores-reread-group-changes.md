@@ -6,6 +6,8 @@
 
 **Cause.** `RefusedVolume` checks the volume's group against the layout only in its constructor.
 
-**Open.** No fix has been tried yet. A change of the layout could reopen a refused volume. `AddressSources` also needs the current layout, to dial that group.
+**Fix.** The process reopens the volume once the layout lists its owner's group, and dials with the current layout.
 
-**Test.** `GroupChangesReloadTest.offersTheVolumeOfAGroupThatTheFileListsLater` is expected to fail.
+**Cost.** None.
+
+**Test.** `GroupChangesReloadTest.offersTheVolumeOfAGroupThatTheFileListsLater`.

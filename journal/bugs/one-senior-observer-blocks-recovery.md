@@ -6,6 +6,8 @@
 
 **Cause.** A read quorum needs a majority of a senior group, and `Observers.choose` takes those from the initial draw alone.
 
-**Open.** No fix has been tried yet. An observer group could become senior once a ballot has synced the group's position at it.
+**Fix.** From group format 7 on, two observer groups suffice if one of them is from the group's first draw. The sync that ends the removal's ballot has reached it. [The argument](../observer-rounds.md#quorums) needs no stored seniority.
 
-**Test.** `ObserverOutageTest.recoveryGoesOnWithoutTheLastInitialObserver` is expected to fail.
+**Cost.** None. If both other observers were added after the group, it still needs the senior one: a leader with an outdated file would sync without them.
+
+**Tests.** `ObserverOutageTest.recoveryGoesOnWithoutTheLastInitialObserver` and `ObserversTest.readQuorumsIntersectWriteQuorumsAfterAnyChanges`.

@@ -23,8 +23,11 @@ And a stopped group kept the other owner only in its dispute row: after a restar
 **Open, and impossible.** Until another group reaches it, a group whose volumes and files are all from before the growth serves its old slots. Its machines equal, bit for bit, those of a cluster that has never grown, which must serve.
 A mandatory group count for `force-recover` would cover one of the two cases, and only if the operator knows better than the files. Starting with two groups avoids it.
 
-**Open, and possible.** Only a recovery's coordinator asks the observers. With volumes from before the growth, one machine without the file is therefore enough, although the others have it.
-On later volumes, a member without the file blocks the recovery if it alone has the latest log; 0.3.0 recovered, without observers.
-For both, the members that have the file would have to ask the observers, and carry the result in their reports. That was not built.
+**One outdated machine.** Only a recovery's coordinator asks the observers. With volumes from before the growth, one machine without the file was therefore enough to serve them. On later volumes, such a machine blocked the recovery if it alone had the latest log.
+Now each report has the limit of the group ids in its process's file, in peer protocol 5. A member whose file has no observer, and that hears a higher limit, does not coordinate. Another member then copies its log, as from a donor.
+A flag for "has observers" was rejected: after a shrink to one group, the outdated file would take precedence, and wait for the removed group. Relaying the observers' answers would have needed a second kind of round.
+The mutant is `COORDINATOR_READS_ONLY_OWN_LAYOUT`.
 
-**Tests.** `OutdatedGroupChangesTest`, which has the three open cases as expected failures; `WatermarkSyncTest`; `GossipTest.storedWatermarkNamesAnObserverThatTheLayoutLacks`; `BallotTest.groupThatABallotConfirmedWithoutAnotherOwnerStopsAndKeepsItsCopy`.
+**Logs without a ballot.** `add-groups` and `remove-group` took any confirmed log as proof that an addition was still pending. Before the first ballot, only the source of a move by release 0.2.0 names its target. They now need a log with a ballot, or the logs of all earlier groups.
+
+**Tests.** `OutdatedGroupChangesTest`, which has the open case as an expected failure; `WatermarkSyncTest`; `GossipTest.storedWatermarkNamesAnObserverThatTheLayoutLacks`; `BallotTest.groupThatABallotConfirmedWithoutAnotherOwnerStopsAndKeepsItsCopy`.

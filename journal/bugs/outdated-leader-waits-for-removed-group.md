@@ -6,6 +6,8 @@
 
 **Cause.** A sync takes its observers from the local file, and waits for the stopped group, although the log lists it as removed.
 
-**Open.** No fix has been tried yet. A round could omit the groups that a committed ballot has removed.
+**Fix.** The observers and the gossip neighbors omit the groups that the applied ballot has removed. A sync that still waits names the silent observers in `status`.
 
-**Test.** `ObserverOutageTest.syncOmitsAGroupThatOnlyTheLogHasRemoved` is expected to fail.
+**Cost.** None.
+
+**Test.** `ObserverOutageTest.syncOmitsAGroupThatOnlyTheLogHasRemoved`.

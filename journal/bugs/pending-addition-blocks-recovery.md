@@ -28,3 +28,5 @@ An operator who follows the released procedure copies it once, and the first gro
 
 **Why it stays open.** The five volumes from the pending addition are the same whether the power failed then, or the addition completed and all five were rolled back to that time. In the second run, the added groups own slots and know later positions.
 While their processes are silent, group 0 sees no difference, so only a timeout could end its wait. An entry in its log that marks the addition as pending would confine the loss to copies from that interval, but those are the ones of the failed attempt.
+
+Logging the addition only once the groups run does not help either. A log without that entry is then the pending case and the rolled-back one alike, and recovering from it is the [second owner](outdated-group-changes-gives-two-owners.md) that the file now prevents.

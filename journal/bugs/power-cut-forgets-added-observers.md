@@ -6,6 +6,8 @@
 
 **Cause.** `Topology.isKnownToBeCreated` reads the applied ballot. That is only in the log until the group has a leader again.
 
-**Open.** No fix has been tried yet. An added group could count once it answers from an initialized volume. A flush after each ballot that changes the list would also do, and would need another test.
+**Fix.** A fetch is complete with a quorum of either the listed observers or all configured ones. Both include a senior group, and only that matters for the intersection, so no flush is needed.
 
-**Test.** `ObserverOutageTest.recoveryCountsAddedObserversAfterAPowerCut` is expected to fail.
+**Cost.** None.
+
+**Test.** `ObserverOutageTest.recoveryCountsAddedObserversAfterAPowerCut`.

@@ -39,4 +39,9 @@ Delaying the promotion instead would have overlapped the sync with the copy. But
 A seat that `force-recover` left absent has no generation either, and so also waits for one sync. The mutant is `REPLACEMENT_IS_NOT_SYNCED`.
 The two mutants of the address files now remove this sync too, since it would hide them.
 
-**One group.** `RetiredMembersTest.retiredNamesDoNotServeOnTheirOldVolumes` is expected to fail.
+**One group.** A retired process now marks its volume. Members send the committed membership to any process of their history that has no seat in it, and that saves the position, in the field for a witness's later position.
+One such volume among the reporters refuses every recovery from an earlier log. That covers a member that was running at its replacement, and a lost machine that boots beside the group later.
+Erasing the volume was rejected, since it may be the last copy after a further loss. Dropping its generations would only make it not match, and a declaration overrides that.
+The position is committed, so the mark refuses no log that has all acknowledged writes. It costs one write, and no new format. The mutant is `RETIRED_VOLUME_IS_NOT_MARKED`.
+
+A volume that no process has opened beside the group since, or a copy from before, cannot be marked: `RetiredMembersTest.retiredNamesDoNotServeOnTheirOldVolumes` is expected to fail.

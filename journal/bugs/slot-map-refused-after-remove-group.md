@@ -6,6 +6,9 @@
 
 **Cause.** Only serving leaders publish claims, and no other group knew of the move. The map therefore omits a listed group, whose answer `SlotMapConfirmer` then needs.
 
-**Open.** No fix has been tried yet. A replica without a leader could publish its applied claims as hints.
+**Fix.** The map gives such slots to the listed groups that it omits and that have published no view. The rule for confirming a map is unchanged, and holds because every listed group is then in it.
+Claims from replicas without a leader were rejected: they need a new message, and fail if the whole group is down or its stores were not flushed.
 
-**Test.** `SlotMapConfirmerTest.confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader` is expected to fail.
+**Cost.** Until those groups serve, a client may send a request to the wrong one of them, and a scan fails although such a group may be empty.
+
+**Test.** `SlotMapConfirmerTest.confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader`.

@@ -6,6 +6,9 @@
 
 **Cause.** Both steps need a sync, and `ObserverRound` never counts an observer of peer protocol 3.
 
-**Open.** No fix has been tried yet. Such an observer could count as answered, because no group has format 6 while it runs.
+**Fix.** A group of format 5 sends such an observer an ordinary report, and counts its answer. A finalized group does not, because that observer has synced nothing, and it names the observers in `status`.
+Skipping every sync in format 5 was rejected: it would also drop those at upgraded observers.
 
-**Test.** `ObserverOutageTest.syncGoesOnBesideObserversOfRelease020` is expected to fail.
+**Cost.** During such a roll, a step is on the observers' disks within 6 s, as in release 0.2.0.
+
+**Test.** `ObserverOutageTest.syncGoesOnBesideObserversOfRelease020`.

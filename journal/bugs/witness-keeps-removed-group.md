@@ -6,6 +6,8 @@
 
 **Cause.** A process's groups are fixed at its start. Nobody supersedes the witness in the removed group, so `SupersededGroups` sees a split, which the instance ids decide.
 
-**Open.** No fix has been tried yet. A reload of `group-changes` could stop the cores of removed groups, and check the exit condition again.
+**Fix.** A witness's groups follow `group-changes`, and it checks the exit condition periodically. The removed group's core runs on until the volume is reopened, so a wrong file takes no vote from a group.
 
-**Test.** `GroupChangesReloadTest.witnessStopsTheCoreOfARemovedGroup` is expected to fail.
+**Cost.** None.
+
+**Test.** `GroupChangesReloadTest.witnessDropsARemovedGroup`.

@@ -138,7 +138,8 @@ public final class FakeProcess {
         null,
         LogPosition.ZERO,
         GroupFormat.LATEST,
-        false);
+        false,
+        0);
   }
 
   private static GenerationId createGenerationId() {

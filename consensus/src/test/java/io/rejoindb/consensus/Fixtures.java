@@ -97,7 +97,8 @@ public final class Fixtures {
         null,
         LogPosition.ZERO,
         GroupFormat.LATEST,
-        false);
+        false,
+        0);
   }
 
   private static void addSeats(List<Seat> seats, String names, Role role) {

@@ -3,6 +3,7 @@ package io.rejoindb.topology;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnsweredSeats {
   private final Set<MemberName> answeredNames = new HashSet<>();
+  private final Set<MemberName> namesWithoutVolume = new HashSet<>();
   private final Set<MemberAddress> reportedPeers = new LinkedHashSet<>();
   private @Nullable Seats latestSeats;
 
@@ -27,18 +29,36 @@ final class AnsweredSeats {
     }
   }
 
-  void recordAnswer(MemberName name) {
-    answeredNames.add(name);
+  void recordAnswer(MemberName name, VolumeState volumeState) {
+    if (volumeState == VolumeState.OPEN) {
+      answeredNames.add(name);
+    } else if (volumeState == VolumeState.UNAVAILABLE) {
+      namesWithoutVolume.add(name);
+    }
   }
 
   boolean hasAnswered(MemberName name) {
     return answeredNames.contains(name);
   }
 
-  /** Without a membership, as from empty volumes and earlier releases, every name counts. */
+  /** Counts the answers towards a majority of the seats of all observer groups. */
   int countAnswers() {
+    Set<MemberName> names = new HashSet<>(answeredNames);
+    names.addAll(namesWithoutVolume);
+    if (latestSeats != null) {
+      names.retainAll(latestSeats.holders());
+    }
+    return names.size();
+  }
+
+  /**
+   * Counts the answers towards a majority of this group. A process without its volume could not
+   * show that a reported membership is outdated. If none is reported, as by empty volumes and
+   * earlier releases, every name counts.
+   */
+  int countVerifiedAnswers() {
     return latestSeats == null
-        ? answeredNames.size()
+        ? countAnswers()
         : (int) latestSeats.holders().stream().filter(answeredNames::contains).count();
   }
 

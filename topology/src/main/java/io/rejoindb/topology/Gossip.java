@@ -19,6 +19,7 @@ import io.rejoindb.consensus.status.ReplicaStatus;
 import io.rejoindb.platform.disk.Disk;
 import io.rejoindb.topology.GossipMessage.SeatRequest;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
 import java.time.Duration;
@@ -46,6 +47,7 @@ public final class Gossip implements OutsideWatermarks {
   private final Supplier<@Nullable ReplicaStatus> statusSupplier;
   private final BooleanSupplier isOpeningVolume;
   private final Function<GroupId, List<MemberAddress>> peerLister;
+  private final Consumer<List<MemberAddress>> peerDialer;
   private final GossipAgent agent;
 
   /**
@@ -57,6 +59,7 @@ public final class Gossip implements OutsideWatermarks {
    * @param onUnlistedOwner does {@link GossipHost#reportUnlistedOwner}
    * @param isOpeningVolume whether {@code statusSupplier} will return a status shortly
    * @param peerLister returns the connected processes of a group, on the core thread
+   * @param peerDialer does {@link GossipHost#dialPeers}
    */
   public Gossip(
       Topology topology,
@@ -66,7 +69,9 @@ public final class Gossip implements OutsideWatermarks {
       Consumer<Consumer<SlotOwnership>> ownershipReader,
       Consumer<GroupId> onUnlistedOwner,
       BooleanSupplier isOpeningVolume,
-      Function<GroupId, List<MemberAddress>> peerLister) {
+      Function<GroupId, List<MemberAddress>> peerLister,
+      Consumer<List<MemberAddress>> peerDialer) {
+    this.peerDialer = peerDialer;
     this.onUnlistedOwner = onUnlistedOwner;
     this.statusSupplier = statusSupplier;
     this.isOpeningVolume = isOpeningVolume;
@@ -94,7 +99,7 @@ public final class Gossip implements OutsideWatermarks {
             new ChannelLink(channel, connector.getChannelProtocol(channel), traffic)
                 .setReceiver((link, message) -> {
                   if (message instanceof SeatRequest(var group)) {
-                    link.send(Seats.createWithoutLog(false, peerLister.apply(group)));
+                    link.send(Seats.createWithoutLog(VolumeState.OPEN, peerLister.apply(group)));
                   } else {
                     link.close();
                   }
@@ -201,6 +206,26 @@ public final class Gossip implements OutsideWatermarks {
     return agent.listKnownWatermarks();
   }
 
+  @Override
+  public int getGroupIdLimit() {
+    return topology.getLayout().getGroupIdLimit();
+  }
+
+  @Override
+  public void recordGroupIdLimit(int limit) {
+    topology.raiseGroupIdLimit(limit);
+  }
+
+  @Override
+  public boolean lacksObservers() {
+    return topology.findUnconfiguredObserver().isPresent();
+  }
+
+  /** See {@link GossipAgent#listObserversAwaitedBySync}. Any thread may call it. */
+  public List<MemberName> listObserversAwaitedBySync() {
+    return agent.listObserversAwaitedBySync();
+  }
+
   /**
    * Reports the last commit position, closes all links and saves the watermarks. The volume must
    * stay open until the future completes. Any thread may call it.
@@ -224,17 +249,33 @@ public final class Gossip implements OutsideWatermarks {
     public Seats describeSeats() {
       List<MemberAddress> peers = peerLister.apply(topology.getOwnGroup());
       ReplicaStatus status = statusSupplier.get();
-      MembershipEntry latest = status == null ? null : status.membership();
-      History history = status == null ? null : status.report().history();
-      if (status == null || latest == null || history == null) {
-        return Seats.createWithoutLog(status == null && isOpeningVolume.getAsBoolean(), peers);
+      if (status == null) {
+        return Seats.createWithoutLog(
+            isOpeningVolume.getAsBoolean() ? VolumeState.OPENING : VolumeState.UNAVAILABLE, peers);
+      }
+      MembershipEntry latest = status.membership();
+      History history = status.report().history();
+      if (latest == null || history == null) {
+        return Seats.createWithoutLog(VolumeState.OPEN, peers);
       }
       List<MemberName> holders =
           latest.membership().seats().stream()
               .filter(seat -> !seat.isWitness())
               .map(Seat::name)
               .toList();
-      return new Seats(false, history.epoch(), status.report().lastPosition(), holders, peers);
+      return new Seats(
+          VolumeState.OPEN, history.epoch(), status.report().lastPosition(), holders, peers);
+    }
+
+    @Override
+    public boolean isIsolated() {
+      return peerLister.apply(topology.getOwnGroup()).stream()
+          .allMatch(peer -> peer.name().equals(topology.getSelf().name()));
+    }
+
+    @Override
+    public void dialPeers(List<MemberAddress> addresses) {
+      peerDialer.accept(addresses);
     }
 
     @Override

@@ -5,10 +5,12 @@ import io.rejoindb.config.GroupList;
 import io.rejoindb.config.SlotAssignment;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
@@ -18,7 +20,9 @@ import io.rejoindb.topology.GossipMessage.OwnershipAnswer;
 import io.rejoindb.topology.GossipMessage.OwnershipRequest;
 import io.rejoindb.topology.GossipMessage.SeatRequest;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.ServingLeader;
 import io.rejoindb.topology.GossipMessage.Views;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
 import io.rejoindb.topology.GossipMessage.Watermarks;
@@ -64,11 +68,14 @@ public final class GossipAgent implements OutsideWatermarks {
   private final FallbackLinks fallbackLinks;
   private final SlotMapConfirmer confirmer;
   private final AddressVerifier addressVerifier;
+  private final ServingLeaders servingLeaders;
+  private final Rendezvous rendezvous;
 
   private List<OutboundLink> outboundLinks = List.of();
   private List<Neighbors.Position> neighbors = List.of();
   private @Nullable ClusterLayout neighborLayout;
   private long tickCount;
+  private volatile List<MemberName> observersAwaitedBySync = List.of();
 
   private boolean isClosed;
 
@@ -85,6 +92,8 @@ public final class GossipAgent implements OutsideWatermarks {
 
     this.memberNameStore = new MemberNameStore(topology);
     this.fallbackLinks = new FallbackLinks(topology, host, random, this::openLink);
+    this.rendezvous = new Rendezvous(topology, host);
+    this.servingLeaders = new ServingLeaders(host);
     this.addressVerifier = new AddressVerifier(topology, host);
     this.confirmer = new SlotMapConfirmer(topology, host, flood::mergeView, this::answerOwnership);
   }
@@ -96,10 +105,11 @@ public final class GossipAgent implements OutsideWatermarks {
   }
 
   private void updateNeighbors() {
-    if (isClosed || topology.getLayout().equals(neighborLayout)) {
+    ClusterLayout layout = topology.getObserverLayout();
+    if (isClosed || layout.equals(neighborLayout)) {
       return;
     }
-    neighborLayout = topology.getLayout();
+    neighborLayout = layout;
     List<Neighbors.Position> chosen =
         Neighbors.chooseForMember(
             neighborLayout, topology.getOwnGroup(), topology.getSelf().name());
@@ -122,6 +132,7 @@ public final class GossipAgent implements OutsideWatermarks {
   /** Takes a connection that another agent has opened. */
   public void acceptLink(GossipLink link) {
     link.setReceiver(this::onMessage);
+    link.addCloseListener(() -> servingLeaders.removeLink(link));
   }
 
   /** Takes the core's hint. It may be called in the middle of the core's pass. */
@@ -148,13 +159,30 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
-    createRound(watermark, onSynced).askQuorum(timeout);
+    createRound(
+            watermark,
+            answers -> {
+              observersAwaitedBySync = answers.awaitedObservers();
+              onSynced.accept(answers);
+            })
+        .askQuorum(timeout);
+  }
+
+  /** Returns the observers for which this leader's sync waits. Any thread may call it. */
+  List<MemberName> listObserversAwaitedBySync() {
+    return observersAwaitedBySync;
   }
 
   private ObserverRound createRound(
       @Nullable Watermark syncedWatermark, Consumer<Answers> onFinished) {
     return new ObserverRound(
-        topology, host, syncedWatermark, ownWatermarks, observerTimeout, onFinished);
+        topology,
+        host,
+        statusSupplier.get().format(),
+        syncedWatermark,
+        ownWatermarks,
+        observerTimeout,
+        onFinished);
   }
 
   @Override
@@ -217,15 +245,25 @@ public final class GossipAgent implements OutsideWatermarks {
       case Digest digest -> flood.receiveDigest(link, digest);
       case Views(var views) -> flood.receiveViews(link, views);
       case Claims _, OwnershipAnswer _, Seats _ -> {}
-      case SeatRequest _ -> link.send(host.describeSeats());
+      case SeatRequest(var group) when group.equals(topology.getOwnGroup()) ->
+          link.send(host.describeSeats());
+      case SeatRequest(var group) ->
+          link.send(Seats.createWithoutLog(VolumeState.OPEN, topology.listInboundPeers(group)));
       case OwnershipRequest request -> answerOwnership(request, link::send);
       case Watermarks(var watermarks) -> receiveWatermarks(watermarks);
       case WatermarkSync(var entry) -> answerSync(link, entry);
       // A removed group refills no lost watermark, so an answer could let its old volumes serve.
       case WatermarkRequest(var group) when topology.getLayout().isRemoved(group) -> {}
-      case WatermarkRequest(var group) ->
-          link.send(new Watermarks(watermarkStore.getForGroup(group)));
+      case WatermarkRequest(var group) -> answerRequest(link, group);
+      case ServingLeader serving -> servingLeaders.recordAnnouncement(link, serving);
     }
+  }
+
+  private void answerRequest(GossipLink link, GroupId group) {
+    if (link.getProtocol().isAtLeast(PeerProtocol.V5)) {
+      servingLeaders.findLeader(group).ifPresent(link::send);
+    }
+    link.send(new Watermarks(watermarkStore.getForGroup(group)));
   }
 
   /**
@@ -287,11 +325,14 @@ public final class GossipAgent implements OutsideWatermarks {
       fallbackLinks.openLinks();
     }
     updateNeighbors();
+    rendezvous.runTick();
 
     memberNameStore.saveChanges();
 
     tickCount++;
-    if (tickCount % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
+    // Members that start together save in turn, so one of the group does so in each tick.
+    int memberIndex = ClusterLayout.getMemberIndex(topology.getSelf().name());
+    if ((tickCount + memberIndex) % TICKS_PER_SAVE == 0 && !watermarkStore.isSaving()) {
       watermarkStore.saveChanges();
     }
     if (tickCount % TICKS_PER_SAVE == 0) {
@@ -309,9 +350,13 @@ public final class GossipAgent implements OutsideWatermarks {
       GroupWatermark entry = new GroupWatermark(topology.getOwnGroup(), watermark);
       outboundLinks.forEach(link -> link.reportWatermark(entry));
     }
-    if (!status.servedSeats().isEmpty()) {
+    boolean isServing = !status.servedSeats().isEmpty();
+    outboundLinks.forEach(link -> link.reportServing(isServing));
+    if (isServing) {
       publishView(status);
       topology.findUnlistedOwner().ifPresent(host::reportUnlistedOwner);
+    } else {
+      observersAwaitedBySync = List.of();
     }
   }
 

@@ -17,7 +17,9 @@ import io.rejoindb.topology.GossipMessage.OwnershipAnswer;
 import io.rejoindb.topology.GossipMessage.OwnershipRequest;
 import io.rejoindb.topology.GossipMessage.SeatRequest;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.ServingLeader;
 import io.rejoindb.topology.GossipMessage.Views;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
 import io.rejoindb.topology.GossipMessage.Watermarks;
@@ -44,6 +46,7 @@ public final class GossipCodec {
   private static final int OWNERSHIP_ANSWER = 8;
   private static final int SEAT_REQUEST = 9;
   private static final int SEATS = 10;
+  private static final int SERVING_LEADER = 11;
 
   private GossipCodec() {}
 
@@ -141,6 +144,11 @@ public final class GossipCodec {
         out.writeByte(SEAT_REQUEST);
         ValueCodec.writeGroupId(out, group);
       }
+      case ServingLeader serving -> {
+        out.writeByte(SERVING_LEADER);
+        ValueCodec.writeGroupId(out, serving.group());
+        out.writeNullable(serving.leader(), ValueCodec::writeName);
+      }
       case Seats seats -> {
         out.writeByte(SEATS);
         writeSeats(out, seats);
@@ -176,6 +184,8 @@ public final class GossipCodec {
       case WATERMARK_SYNC -> new WatermarkSync(readWatermark(in));
       case WATERMARK_REQUEST -> new WatermarkRequest(ValueCodec.readGroupId(in));
       case SEAT_REQUEST -> new SeatRequest(ValueCodec.readGroupId(in));
+      case SERVING_LEADER ->
+          new ServingLeader(ValueCodec.readGroupId(in), in.readNullable(ValueCodec::readName));
       case SEATS -> readSeats(in);
       case OWNERSHIP_REQUEST -> new OwnershipRequest(in.readLong());
       case OWNERSHIP_ANSWER -> readOwnershipAnswer(in);
@@ -184,7 +194,7 @@ public final class GossipCodec {
   }
 
   private static void writeSeats(Encoder out, Seats seats) {
-    out.writeBoolean(seats.isPending());
+    out.writeEnum(seats.volumeState());
     out.writeInt(seats.epoch());
     ValueCodec.writePosition(out, seats.lastPosition());
     out.writeList(seats.holders(), ValueCodec::writeName);
@@ -193,7 +203,7 @@ public final class GossipCodec {
 
   private static Seats readSeats(Decoder in) {
     return new Seats(
-        in.readBoolean(),
+        in.readEnum(VolumeState.values()),
         in.readInt(),
         ValueCodec.readPosition(in),
         in.readList(ValueCodec::readName),

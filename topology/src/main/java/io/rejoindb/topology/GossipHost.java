@@ -3,6 +3,7 @@ package io.rejoindb.topology;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,14 @@ public interface GossipHost {
 
   /** Returns the answer to a {@link GossipMessage.SeatRequest} for this replica's group. */
   default GossipMessage.Seats describeSeats() {
-    return GossipMessage.Seats.createWithoutLog(false, List.of());
+    return GossipMessage.Seats.createWithoutLog(GossipMessage.VolumeState.OPEN, List.of());
   }
+
+  /** Returns whether no other data member of this replica's group is connected. */
+  default boolean isIsolated() {
+    return false;
+  }
+
+  /** Adds {@code addresses} to those at which this replica dials the members of its group. */
+  default void dialPeers(List<MemberAddress> addresses) {}
 }

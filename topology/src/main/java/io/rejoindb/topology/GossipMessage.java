@@ -7,6 +7,7 @@ import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One frame of a gossip connection. */
 public sealed interface GossipMessage {
@@ -39,26 +40,45 @@ public sealed interface GossipMessage {
    */
   record WatermarkSync(GroupWatermark entry) implements GossipMessage {}
 
-  /** Asks a member or a witness of {@code group} for {@link Seats}. From peer protocol 5 on. */
+  /**
+   * Asks for the {@link Seats} of {@code group}. Only its members know more than addresses. From
+   * peer protocol 5 on.
+   */
   record SeatRequest(GroupId group) implements GossipMessage {}
+
+  /** Whether an observer runs on its own volume. The order is part of the wire format. */
+  enum VolumeState {
+    OPEN,
+    /** The volume may hold a log. */
+    OPENING,
+    /** It has refused its volume, or waits for a lock or for space. */
+    UNAVAILABLE
+  }
+
+  /**
+   * A leader sends this to its neighbors each second, and a neighbor repeats it before its answer
+   * to a {@link WatermarkRequest}. From peer protocol 5 on.
+   *
+   * @param leader null once the sender has stopped serving
+   */
+  record ServingLeader(GroupId group, @Nullable MemberName leader) implements GossipMessage {}
 
   /**
    * What one process knows about the members of its group.
    *
-   * @param isPending whether it is opening its volume, which may hold a log
    * @param epoch that of the log's history
    * @param holders the data members in the log's latest membership; empty without a log
    * @param peers the processes of the group to which it is connected
    */
   record Seats(
-      boolean isPending,
+      VolumeState volumeState,
       int epoch,
       LogPosition lastPosition,
       List<MemberName> holders,
       List<MemberAddress> peers)
       implements GossipMessage {
-    static Seats createWithoutLog(boolean isPending, List<MemberAddress> peers) {
-      return new Seats(isPending, 0, LogPosition.ZERO, List.of(), peers);
+    static Seats createWithoutLog(VolumeState volumeState, List<MemberAddress> peers) {
+      return new Seats(volumeState, 0, LogPosition.ZERO, List.of(), peers);
     }
 
     boolean hasLaterLogThan(Seats other) {

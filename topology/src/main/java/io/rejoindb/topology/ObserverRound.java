@@ -1,6 +1,7 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.consensus.codec.PeerProtocol;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
@@ -8,6 +9,8 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
 import io.rejoindb.topology.GossipMessage.SeatRequest;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.ServingLeader;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.WatermarkSync;
 import io.rejoindb.topology.GossipMessage.Watermarks;
@@ -15,13 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,8 @@ final class ObserverRound {
 
   private final Topology topology;
   private final GossipHost host;
+  private final GroupFormat format;
+  private final boolean mayOmitGroup;
   private final @Nullable Watermark syncedWatermark;
   private final Consumer<Answers> onFinished;
   private final GroupId group;
@@ -46,18 +51,24 @@ final class ObserverRound {
   private final Map<GroupId, AnsweredSeats> answeredSeats = new HashMap<>();
   private final Set<MemberAddress> pendingTargets = new HashSet<>();
   private final Set<MemberAddress> finishedTargets = new HashSet<>();
+
+  /** The serving leader that each observer has named in its last answer to a fetch. */
+  private final Map<MemberAddress, MemberName> servingLeaders = new LinkedHashMap<>();
+
   private boolean awaitsAll;
   private boolean isFinished;
 
   /**
    * Creates an idle round.
    *
+   * @param format that of the group
    * @param syncedWatermark null for a fetch
    * @param answers holds the earlier answers, and gets those of this round
    */
   ObserverRound(
       Topology topology,
       GossipHost host,
+      GroupFormat format,
       @Nullable Watermark syncedWatermark,
       WatermarkTable answers,
       ObserverTimeout observerTimeout,
@@ -65,12 +76,15 @@ final class ObserverRound {
     this.observerTimeout = observerTimeout;
     this.topology = topology;
     this.host = host;
+    this.format = format;
+    // An earlier release reads from one group, and a ballot may be about to remove an observer.
+    this.mayOmitGroup = format.isAtLeast(GroupFormat.V7) && !topology.isLockedByBallot();
     this.syncedWatermark = syncedWatermark;
     this.answers = answers;
     this.onFinished = onFinished;
     this.group = topology.getOwnGroup();
     this.unconfiguredObserver = topology.findUnconfiguredObserver();
-    this.observers = Observers.choose(topology.getLayout(), group);
+    this.observers = Observers.choose(topology.getObserverLayout(), group);
     this.countedObservers = observers.retainCreated(topology::isKnownToBeCreated);
   }
 
@@ -181,6 +195,7 @@ final class ObserverRound {
 
   private void sendRequest(GroupId targetGroup, MemberAddress target, @Nullable GossipLink link) {
     if (link == null) {
+      servingLeaders.remove(target);
       finishRequest(target);
     } else if (isFinished) {
       link.close();
@@ -195,6 +210,10 @@ final class ObserverRound {
         link.send(new WatermarkRequest(group));
       } else if (link.getProtocol().isAtLeast(PeerProtocol.V4)) {
         link.send(new WatermarkSync(new GroupWatermark(group, syncedWatermark)));
+      } else if (!format.isAtLeast(GroupFormat.V6)) {
+        // Release 0.2.0 saves it within seconds, which is all that a group of its format had.
+        link.send(new Watermarks(List.of(new GroupWatermark(group, syncedWatermark))));
+        link.send(new WatermarkRequest(group));
       } else {
         link.close();
       }
@@ -205,7 +224,8 @@ final class ObserverRound {
   private final class AnswerReceiver implements BiConsumer<GossipLink, GossipMessage> {
     private final AnsweredSeats seats;
     private final MemberAddress target;
-    private boolean isPending;
+    private VolumeState volumeState = VolumeState.OPEN;
+    private @Nullable MemberName servingLeader;
 
     AnswerReceiver(AnsweredSeats seats, MemberAddress target) {
       this.seats = seats;
@@ -215,8 +235,12 @@ final class ObserverRound {
     @Override
     public void accept(GossipLink link, GossipMessage message) {
       if (message instanceof Seats reported) {
-        isPending = reported.isPending();
+        volumeState = reported.volumeState();
         seats.recordSeats(reported);
+        return;
+      }
+      if (message instanceof ServingLeader serving) {
+        servingLeader = serving.leader();
         return;
       }
       if (message instanceof Watermarks(var watermarks)) {
@@ -224,8 +248,11 @@ final class ObserverRound {
         if (!topology.getCandidateAddresses(target.name()).contains(target.address())) {
           topology.recordInboundPeer(target);
         }
-        if (!isPending && watermarks.stream().noneMatch(ObserverRound.this::competesWithSync)) {
-          seats.recordAnswer(target.name());
+        servingLeaders.remove(target);
+        if (servingLeader != null) {
+          servingLeaders.put(target, servingLeader);
+        } else if (watermarks.stream().noneMatch(ObserverRound.this::competesWithSync)) {
+          seats.recordAnswer(target.name(), volumeState);
         }
       }
       link.close();
@@ -246,13 +273,24 @@ final class ObserverRound {
   }
 
   private boolean hasQuorum() {
-    ToIntFunction<GroupId> countAnswers =
-        observerGroup -> Math.min(getSeats(observerGroup).countAnswers(), observers.groupSize());
     unconfiguredObserver = unconfiguredObserver.or(topology::findUnconfiguredObserver);
-    return unconfiguredObserver.isEmpty()
-        && (syncedWatermark == null
-            ? countedObservers.isReadQuorum(countAnswers)
-            : countedObservers.isWriteQuorum(countAnswers));
+    if (unconfiguredObserver.isPresent() || !servingLeaders.isEmpty()) {
+      return false;
+    }
+    // After a crash, the store may lack the ballot that lists the added groups.
+    return syncedWatermark == null
+        ? hasReadQuorum(countedObservers) || hasReadQuorum(observers)
+        : countedObservers.isWriteQuorum(this::countVerifiedAnswers, mayOmitGroup);
+  }
+
+  private boolean hasReadQuorum(Observers candidates) {
+    return candidates.hasSeatMajority(observerGroup ->
+        Math.min(getSeats(observerGroup).countAnswers(), observers.groupSize()))
+        && candidates.isReadQuorum(this::countVerifiedAnswers, format.isAtLeast(GroupFormat.V7));
+  }
+
+  private int countVerifiedAnswers(GroupId observerGroup) {
+    return getSeats(observerGroup).countVerifiedAnswers();
   }
 
   private void checkCompletion() {
@@ -268,13 +306,18 @@ final class ObserverRound {
       links.forEach(GossipLink::close);
       onFinished.accept(
           new Answers(
-              answers.listWatermarks(group), hasQuorum() ? List.of() : listSilentObservers()));
+              answers.listWatermarks(group),
+              hasQuorum() ? List.of() : listSilentObservers(),
+              servingLeaders.values().stream().findFirst().orElse(null)));
     }
   }
 
   private List<MemberName> listSilentObservers() {
     if (unconfiguredObserver.isPresent()) {
       return topology.getLayout().getMembers(unconfiguredObserver.get());
+    }
+    if (!servingLeaders.isEmpty()) {
+      return servingLeaders.keySet().stream().map(MemberAddress::name).toList();
     }
     return countedObservers.groups().stream()
         .flatMap(observerGroup -> {

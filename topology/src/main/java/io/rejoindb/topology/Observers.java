@@ -14,15 +14,18 @@ import java.util.stream.Stream;
  * coordinator on a restored volume must find them again.
  *
  * <p>Observers are whole groups, because the placement rules keep a majority of each group outside
- * any one zone. A write quorum is a majority of each of them, so it intersects every read quorum,
- * also that of an earlier or later layout which has one of the same {@code seniorGroups}.
+ * any one zone. journal/observer-rounds.md shows that a read quorum intersects the write quorums of
+ * earlier and later layouts.
  *
  * @param groups empty in a cluster of one group
  * @param seniorGroups those of {@code groups} that have been observers for longest. The others may
  *     lack what was synced before they were chosen.
+ * @param firstDrawIdLimit every layout that has the observed group has the ids below this limit
  */
-record Observers(List<GroupId> groups, List<GroupId> seniorGroups, int groupSize) {
+record Observers(
+    List<GroupId> groups, List<GroupId> seniorGroups, int firstDrawIdLimit, int groupSize) {
   static final int MAX_GROUP_COUNT = 3;
+  private static final int MAJORITY_GROUP_COUNT = MAX_GROUP_COUNT / 2 + 1;
 
   /**
    * Draws pseudo-random groups: a random graph has a logarithmic diameter, unlike a ring with fixed
@@ -51,6 +54,7 @@ record Observers(List<GroupId> groups, List<GroupId> seniorGroups, int groupSize
     return new Observers(
         groups,
         initialGroups.isEmpty() ? groups.stream().limit(1).toList() : initialGroups,
+        idLimits.isEmpty() ? 0 : idLimits.getFirst(),
         layout.groupSize());
   }
 
@@ -76,6 +80,7 @@ record Observers(List<GroupId> groups, List<GroupId> seniorGroups, int groupSize
     return new Observers(
         groups.stream().filter(isCreated.or(seniorGroups::contains)).toList(),
         seniorGroups,
+        firstDrawIdLimit,
         groupSize);
   }
 
@@ -86,19 +91,45 @@ record Observers(List<GroupId> groups, List<GroupId> seniorGroups, int groupSize
         .toList();
   }
 
-  /** Returns whether a majority of all seats, and of one senior group, have answered. */
-  boolean isReadQuorum(ToIntFunction<GroupId> countAnswers) {
+  /** Returns whether {@code countAnswers} covers a majority of all seats. */
+  boolean hasSeatMajority(ToIntFunction<GroupId> countAnswers) {
     return groups.isEmpty()
-        || (2 * groups.stream().mapToInt(countAnswers).sum() > groups.size() * groupSize
-            && seniorGroups.stream().anyMatch(group -> hasMajority(group, countAnswers)));
+        || 2 * groups.stream().mapToInt(countAnswers).sum() > groups.size() * groupSize;
   }
 
-  /** Returns whether a majority of each group has answered. */
-  boolean isWriteQuorum(ToIntFunction<GroupId> countAnswers) {
-    return groups.stream().allMatch(group -> hasMajority(group, countAnswers));
+  /**
+   * Returns whether the groups of which a majority has answered include one of each write quorum.
+   *
+   * @param followsLoggedRemovals whether every leader replaces a removed observer as soon as its
+   *     log has the removal, whatever its layout says
+   */
+  boolean isReadQuorum(ToIntFunction<GroupId> countAnswers, boolean followsLoggedRemovals) {
+    List<GroupId> answered = listMajorityGroups(countAnswers);
+    if (hasThreeSeniorGroups()) {
+      return answered.size() >= MAJORITY_GROUP_COUNT;
+    }
+    return groups.isEmpty()
+        || answered.stream().anyMatch(seniorGroups::contains)
+        || (followsLoggedRemovals
+            && answered.size() >= MAJORITY_GROUP_COUNT
+            && answered.stream().anyMatch(group -> group.value() < firstDrawIdLimit));
   }
 
-  private boolean hasMajority(GroupId group, ToIntFunction<GroupId> countAnswers) {
-    return 2 * countAnswers.applyAsInt(group) > groupSize;
+  /**
+   * Returns whether a majority of each group has answered.
+   *
+   * @param mayOmitGroup whether two of three senior groups suffice
+   */
+  boolean isWriteQuorum(ToIntFunction<GroupId> countAnswers, boolean mayOmitGroup) {
+    return listMajorityGroups(countAnswers).size()
+        >= (mayOmitGroup && hasThreeSeniorGroups() ? MAJORITY_GROUP_COUNT : groups.size());
+  }
+
+  private boolean hasThreeSeniorGroups() {
+    return seniorGroups.size() == MAX_GROUP_COUNT;
+  }
+
+  private List<GroupId> listMajorityGroups(ToIntFunction<GroupId> countAnswers) {
+    return groups.stream().filter(group -> 2 * countAnswers.applyAsInt(group) > groupSize).toList();
   }
 }

@@ -1,8 +1,10 @@
 package io.rejoindb.topology;
 
+import io.rejoindb.consensus.codec.PeerProtocol;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.topology.GossipMessage.ServingLeader;
 import io.rejoindb.topology.GossipMessage.WatermarkRequest;
 import io.rejoindb.topology.GossipMessage.Watermarks;
 import java.time.Duration;
@@ -28,6 +30,7 @@ final class OutboundLink {
   private int candidateCount = 1;
   private int attemptCount;
   private boolean isStopped;
+  private boolean wasServing;
 
   OutboundLink(
       Topology topology,
@@ -73,6 +76,18 @@ final class OutboundLink {
     if (link != null && link.isWritable() && !watermark.equals(reportedWatermark)) {
       reportedWatermark = watermark;
       link.send(new Watermarks(List.of(watermark)));
+    }
+  }
+
+  /** Tells an observer whether this replica is the serving leader, if it is or just was. */
+  void reportServing(boolean isServing) {
+    GroupId group = topology.getOwnGroup();
+    if (link != null
+        && (isServing ? link.isWritable() : wasServing)
+        && link.getProtocol().isAtLeast(PeerProtocol.V5)
+        && !neighbor.group().equals(group)) {
+      wasServing = isServing;
+      link.send(new ServingLeader(group, isServing ? topology.getSelf().name() : null));
     }
   }
 

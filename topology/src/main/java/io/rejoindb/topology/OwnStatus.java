@@ -2,6 +2,7 @@ package io.rejoindb.topology;
 
 import static java.util.stream.Collectors.toCollection;
 
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Seat;
@@ -20,15 +21,21 @@ import org.jspecify.annotations.Nullable;
  * @param watermark null while the volume has no history
  * @param servedSeats the group's seats if this replica is the serving leader, else empty
  * @param silentNames the holders of those seats that do not answer this leader
+ * @param format the highest one in its log
  */
 public record OwnStatus(
-    @Nullable Watermark watermark, Term term, List<Seat> servedSeats, Set<MemberName> silentNames) {
+    @Nullable Watermark watermark,
+    Term term,
+    List<Seat> servedSeats,
+    Set<MemberName> silentNames,
+    GroupFormat format) {
   /** The status of a process that runs no core on its own volume. */
-  public static final OwnStatus NONE = new OwnStatus(null, Term.ZERO, List.of());
+  public static final OwnStatus NONE =
+      new OwnStatus(null, Term.ZERO, List.of(), Set.of(), GroupFormat.INITIAL);
 
-  /** Creates a status in which every member answers. */
+  /** Creates a status of the latest format, in which every member answers. */
   public OwnStatus(@Nullable Watermark watermark, Term term, List<Seat> servedSeats) {
-    this(watermark, term, servedSeats, Set.of());
+    this(watermark, term, servedSeats, Set.of(), GroupFormat.LATEST);
   }
 
   /** Returns whether the group has admitted any of {@code servedSeats} more than once. */
@@ -51,6 +58,11 @@ public record OwnStatus(
         .filter(FollowerStatus::responsive)
         .forEach(follower -> silentNames.remove(follower.peer().name()));
     silentNames.remove(status.report().leader());
-    return new OwnStatus(status.findWatermark(), status.report().term(), seats, silentNames);
+    return new OwnStatus(
+        status.findWatermark(),
+        status.report().term(),
+        seats,
+        silentNames,
+        status.report().format());
   }
 }

@@ -1,12 +1,14 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.GroupChanges;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.MemberDirectory;
 import io.rejoindb.config.SlotClaim;
 import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotMap;
 import io.rejoindb.config.SlotOwnership;
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
@@ -15,6 +17,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -121,9 +124,37 @@ public final class Topology {
       List<SlotClaim> claims = new ArrayList<>(ownClaims);
       getViews().forEach(view -> claims.addAll(view.claims()));
       current = new SlotMap(layout, claims);
+      if (claims.addAll(guessClaims(current))) {
+        current = new SlotMap(layout, claims);
+      }
       slotMap = current;
     }
     return current;
+  }
+
+  /**
+   * After a cold restart, only its successors know who took the slots of a removed group. This
+   * spreads them over the groups that have published no view and that {@code known} omits.
+   */
+  private List<SlotClaim> guessClaims(SlotMap known) {
+    GroupList logged = ownership.ballotState().groups();
+    int[] slots =
+        logged.removedGroups().stream()
+            .filter(group -> findView(group) == null)
+            .flatMap(group -> known.getRanges(group).stream())
+            .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
+            .toArray();
+    List<GroupId> successors =
+        logged.listGroups().stream()
+            .filter(group -> findView(group) == null && !known.getOwners().contains(group))
+            .toList();
+    return IntStream.range(0, successors.isEmpty() ? 0 : slots.length)
+        .mapToObj(index ->
+            new SlotClaim(
+                new SlotRange(slots[index], slots[index]),
+                successors.get(index * successors.size() / slots.length),
+                SlotEpoch.fromLong(Long.MAX_VALUE)))
+        .toList();
   }
 
   private synchronized void invalidateSlotMap() {
@@ -143,6 +174,20 @@ public final class Topology {
         || ownership.ballotState().groups().contains(group);
   }
 
+  /** Returns the layout without the groups that the applied ballot has removed. */
+  ClusterLayout getObserverLayout() {
+    ClusterLayout current = layout;
+    Set<GroupId> removedGroups = new HashSet<>(current.changes().removedGroups());
+    ownership.ballotState().groups().removedGroups().stream()
+        .filter(current::hasGroup)
+        .forEach(removedGroups::add);
+    return current.withChanges(new GroupChanges(current.changes().additionSizes(), removedGroups));
+  }
+
+  boolean isLockedByBallot() {
+    return ownership.ballotState().isLocked();
+  }
+
   /**
    * Returns a group that the log or gossip names and the layout lacks, if the layout has no
    * observer that still exists. No quorum of those would intersect one of the current layout.
@@ -151,7 +196,7 @@ public final class Topology {
     ClusterLayout current = layout;
     GroupList logged = ownership.ballotState().groups();
     return Math.max(getGroupIdLimit(), logged.idLimit()) > current.getGroupIdLimit()
-            && logged.removedGroups().containsAll(Observers.choose(current, ownGroup).groups())
+            && Observers.choose(getObserverLayout(), ownGroup).groups().isEmpty()
         ? Optional.of(new GroupId(current.getGroupIdLimit()))
         : Optional.empty();
   }
@@ -167,6 +212,7 @@ public final class Topology {
 
   /** Takes the ownership that this replica has applied. Any thread may call it. */
   public synchronized void setOwnership(SlotOwnership applied) {
+    boolean hasNewGroups = !applied.ballotState().groups().equals(ownership.ballotState().groups());
     ownership = applied;
     List<SlotClaim> claims =
         applied.assignments().stream()
@@ -178,7 +224,7 @@ public final class Topology {
                     Objects.requireNonNullElse(assignment.recipient(), ownGroup),
                     assignment.epoch()))
             .toList();
-    if (!claims.equals(ownClaims)) {
+    if (hasNewGroups || !claims.equals(ownClaims)) {
       ownClaims = claims;
       invalidateSlotMap();
     }
@@ -195,6 +241,20 @@ public final class Topology {
 
   public List<GroupId> listGroups() {
     return getGroups(getSlotMap());
+  }
+
+  /** Like {@link #listGroups}, but omits the groups that the applied ballot has removed. */
+  public List<GroupId> listActiveGroups() {
+    List<GroupId> removedGroups = ownership.ballotState().groups().removedGroups();
+    return listGroups().stream().filter(group -> !removedGroups.contains(group)).toList();
+  }
+
+  /** Returns the views of {@link #listActiveGroups}. Nobody replaces that of a removed group. */
+  public List<GroupView> listActiveViews() {
+    return listActiveGroups().stream()
+        .<@Nullable GroupView>map(this::findView)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /**
@@ -338,6 +398,13 @@ public final class Topology {
     inboundAddresses.put(peer.name(), peer.address());
   }
 
+  List<MemberAddress> listInboundPeers(GroupId group) {
+    return inboundAddresses.entrySet().stream()
+        .filter(entry -> layout.parseGroup(entry.getKey()).equals(Optional.of(group)))
+        .map(entry -> new MemberAddress(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
   /**
    * Returns the distinct addresses of {@code name}: the published one, the configured one, and the
    * one at which it was last seen. A group without a leader publishes no change.
@@ -414,7 +481,9 @@ public final class Topology {
     }
 
     views.set(view.group().value(), view);
-    if (!view.claims().equals(current == null ? List.of() : current.claims())) {
+    boolean mayReplaceGuess =
+        current == null && !ownership.ballotState().groups().removedGroups().isEmpty();
+    if (mayReplaceGuess || !view.claims().equals(current == null ? List.of() : current.claims())) {
       invalidateSlotMap();
     }
     revision.incrementAndGet();

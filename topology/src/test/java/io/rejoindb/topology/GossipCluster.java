@@ -27,6 +27,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
@@ -121,7 +122,18 @@ final class GossipCluster implements AutoCloseable {
               configuredLayout, name, getAddress(name), other -> Optional.of(getAddress(other)));
       gossip =
           new Gossip(
-              topology, this, loop, () -> status, _ -> {}, _ -> {}, () -> false, _ -> List.of());
+              topology,
+              this,
+              loop,
+              () -> status,
+              _ -> {},
+              _ -> {},
+              () -> false,
+              group ->
+                  layout.getMembers(group).stream()
+                      .map(peer -> new MemberAddress(peer, getAddress(peer)))
+                      .toList(),
+              _ -> {});
       channels.add(
           new ServerBootstrap()
               .group(loop)
@@ -238,7 +250,8 @@ final class GossipCluster implements AutoCloseable {
               null,
               LogPosition.ZERO,
               GroupFormat.LATEST,
-              false);
+              false,
+              0);
       MembershipEntry membership = new MembershipEntry(LogPosition.ZERO, new Membership(seats));
       return new ReplicaStatus(
           report,

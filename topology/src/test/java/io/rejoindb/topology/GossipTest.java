@@ -77,7 +77,7 @@ class GossipTest {
       }
       Member leader = cluster.getMember("orders-1-0");
       leader.startLeading(3, 700);
-      await().until(() -> leader.fetchWatermarks(LONG_TIMEOUT).contains(WATERMARK));
+      await().until(() -> leader.fetchWatermarks(Duration.ofMillis(500)).contains(WATERMARK));
     }
     try (GossipCluster cluster = new GossipCluster(3)) {
       cluster.startAll();

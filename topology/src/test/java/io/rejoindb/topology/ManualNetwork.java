@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.Address;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,7 +74,7 @@ final class ManualNetwork {
     /** Messages between replicas with different values are dropped. */
     int partitionId;
 
-    Seats seats = Seats.createWithoutLog(false, List.of());
+    Seats seats = Seats.createWithoutLog(VolumeState.OPEN, List.of());
 
     /** How long a connection to this replica takes to open. */
     Duration connectDelay = Duration.ZERO;

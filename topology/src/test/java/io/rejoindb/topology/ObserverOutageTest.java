@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rejoindb.config.BallotState;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupList;
+import io.rejoindb.config.SlotBallot;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.consensus.codec.PeerProtocol;
+import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
+import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
@@ -20,11 +24,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fetches and syncs of group 0, whose observers have changed or are partly down. */
@@ -45,9 +53,6 @@ class ObserverOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An observer that was chosen later never becomes senior",
-      withExceptions = AssertionError.class)
   void recoveryGoesOnWithoutTheLastInitialObserver() throws IOException {
     ClusterLayout initial = createLayout(6);
     List<GroupId> observers = Observers.choose(initial, GROUP).groups();
@@ -58,9 +63,6 @@ class ObserverOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An added observer counts only once the store has applied its ballot",
-      withExceptions = AssertionError.class)
   void recoveryCountsAddedObserversAfterAPowerCut() throws IOException {
     startCluster(createLayout(3).withAddedGroups(3));
     applyBallot(GroupList.EMPTY); // The ballot is in the log, but the store was not flushed.
@@ -70,9 +72,6 @@ class ObserverOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The observers come from the local file, not from the log",
-      withExceptions = AssertionError.class)
   void syncOmitsAGroupThatOnlyTheLogHasRemoved() throws IOException {
     startCluster(createLayout(4));
     applyBallot(new GroupList(4, List.of(new GroupId(3))));
@@ -83,9 +82,6 @@ class ObserverOutageTest {
 
   /** Between a release and this sync, the slots of a move have no owner. */
   @Test
-  @ExpectedToFail(
-      value = "A sync needs a majority of every observer group",
-      withExceptions = AssertionError.class)
   void syncGoesOnWithoutOneOfThreeObserverGroups() throws IOException {
     startCluster(createLayout(4));
     stopGroup(new GroupId(3));
@@ -94,14 +90,95 @@ class ObserverOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An observer of peer protocol 3 is never counted",
-      withExceptions = AssertionError.class)
   void syncGoesOnBesideObserversOfRelease020() throws IOException {
     startCluster(createLayout(2));
     network.protocol = PeerProtocol.V3;
+    assertThat(syncWatermark().hasQuorum()).isFalse();
+
+    setFormat(new GroupFormat(5));
 
     assertThat(syncWatermark().awaitedObservers()).isEmpty();
+  }
+
+  @Test
+  void syncNeedsEveryObserverGroupBeforeFormat7AndDuringABallot() throws IOException {
+    startCluster(createLayout(4));
+    stopGroup(new GroupId(3));
+    setFormat(GroupFormat.V6);
+    assertThat(syncWatermark().hasQuorum()).isFalse();
+    assertThat(replicas.getFirst().agent.listObserversAwaitedBySync())
+        .isEqualTo(createLayout(4).getMembers(new GroupId(3)));
+
+    setFormat(GroupFormat.V7);
+    applyBallotState(
+        BallotState.NONE.withLock(new SlotBallot(1, new UUID(0, 1)), GroupList.EMPTY, 0));
+
+    assertThat(syncWatermark().hasQuorum()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator with the earlier layout may read from any one of its observer groups",
+      withExceptions = AssertionError.class)
+  void syncGoesOnWithoutOneOfThreeObserverGroupsAfterAGrowth() throws IOException {
+    startCluster(createLayout(3).withAddedGroups(1));
+    stopGroup(new GroupId(1));
+
+    assertThat(syncWatermark().awaitedObservers()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryWaitsWhileTheObserversHearALeader(boolean isLeaderCutOff) throws IOException {
+    startCluster(createLayout(4));
+    ManualNetwork.Replica leader = replicas.get(1);
+    leader.status = createLeaderStatus(leader);
+    network.advanceTime(Duration.ofSeconds(1));
+    assertThat(fetchWatermarks())
+        .matches(answers -> !answers.hasQuorum())
+        .extracting(Answers::servingLeader)
+        .isEqualTo(leader.topology.getSelf().name());
+
+    if (isLeaderCutOff) {
+      leader.partitionId = 1;
+      network.advanceTime(Duration.ofMillis(2_500));
+    } else {
+      leader.status = OwnStatus.NONE;
+      leader.agent.onLeaderChanged(null);
+    }
+
+    assertThat(fetchWatermarks().hasQuorum()).isTrue();
+  }
+
+  /** All processes have started at the same moment, as after a power cut. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void someObserverSavesAPositionWithinTwoSeconds(int delaySeconds) throws IOException {
+    startCluster(new ClusterLayout("orders", 2, 5, 0));
+    network.advanceTime(Duration.ofSeconds(delaySeconds));
+    Watermark later =
+        new Watermark(WATERMARK.historyId(), 1, new LogPosition(new Term(2), new LogIndex(11)));
+    replicas
+        .subList(0, 5)
+        .forEach(member -> member.status = new OwnStatus(later, new Term(2), List.of()));
+
+    network.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(disks)
+        .anyMatch(
+            disk -> new WatermarkFile(disk, 2).read().contains(new GroupWatermark(GROUP, later)));
+  }
+
+  private static OwnStatus createLeaderStatus(ManualNetwork.Replica leader) {
+    return new OwnStatus(
+        null,
+        new Term(2),
+        List.of(Seat.createAbsent(leader.topology.getSelf().name(), MemberKind.DATA)));
+  }
+
+  private void setFormat(GroupFormat format) {
+    List<Seat> seats = createLeaderStatus(replicas.getFirst()).servedSeats();
+    replicas.getFirst().status = new OwnStatus(null, Term.ZERO, seats, Set.of(), format);
   }
 
   /** Starts all replicas, and completes a ballot with its sync. */
@@ -114,6 +191,7 @@ class ObserverOutageTest {
       WatermarkFile file = new WatermarkFile(disks.getLast(), layout.getGroupIdLimit());
       replica.agent.getWatermarkStore().attachFile(file, List.of(), Runnable::run, Runnable::run);
     }
+    replicas.getFirst().status = new OwnStatus(null, Term.ZERO, List.of());
     applyBallot(GroupList.ofLayout(layout));
     if (!syncWatermark().hasQuorum()) {
       throw new IllegalStateException("a sync of the healthy cluster has no quorum");
@@ -121,10 +199,14 @@ class ObserverOutageTest {
   }
 
   private void applyBallot(GroupList groups) {
+    applyBallotState(BallotState.NONE.withAssignment(groups));
+  }
+
+  private void applyBallotState(BallotState state) {
     Topology topology = replicas.getFirst().topology;
     topology.setOwnership(
         SlotOwnership.createInitial(topology.getLayout().getInitialSlots(GROUP))
-            .withBallotState(BallotState.NONE.withAssignment(groups)));
+            .withBallotState(state));
   }
 
   private void stopGroup(GroupId group) {

@@ -11,6 +11,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Term;
 import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
 import io.rejoindb.topology.GossipMessage.Seats;
+import io.rejoindb.topology.GossipMessage.VolumeState;
 import io.rejoindb.topology.ManualNetwork.Replica;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +21,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 asks group 1, whose members are retired, have moved, or are slow. */
 class ObserverRoundTest {
@@ -53,13 +53,11 @@ class ObserverRoundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A process on a refused volume reports no membership, so the retired name's counts",
-      withExceptions = AssertionError.class)
   void doesNotCountARetiredNameBesideObserversOnRefusedVolumes() {
     startObservers("0").getFirst().seats = OLD_SEATS;
     startObservers("23")
-        .forEach(observer -> observer.seats = Seats.createWithoutLog(false, List.of()));
+        .forEach(observer ->
+            observer.seats = Seats.createWithoutLog(VolumeState.UNAVAILABLE, List.of()));
 
     assertThat(fetchWatermarks().hasQuorum()).isFalse();
   }
@@ -67,7 +65,7 @@ class ObserverRoundTest {
   @Test
   void doesNotCountAnObserverThatIsOpeningItsVolume() {
     List<Replica> observers = startObservers("012");
-    observers.getFirst().seats = Seats.createWithoutLog(true, List.of());
+    observers.getFirst().seats = Seats.createWithoutLog(VolumeState.OPENING, List.of());
     assertThat(fetchWatermarks().hasQuorum()).isFalse();
 
     observers.getFirst().seats = OLD_SEATS;
@@ -81,7 +79,7 @@ class ObserverRoundTest {
             .map(name -> new MemberAddress(name, new Address("moved", 7000)))
             .toList();
     movedPeers.forEach(peer -> network.startReplica(peer, _ -> Optional.empty()));
-    startObservers("0").getFirst().seats = Seats.createWithoutLog(false, movedPeers);
+    startObservers("0").getFirst().seats = Seats.createWithoutLog(VolumeState.OPEN, movedPeers);
 
     assertThat(fetchWatermarks().hasQuorum()).isTrue();
   }
@@ -117,7 +115,7 @@ class ObserverRoundTest {
 
   private static Seats createSeats(long lastIndex, String numbers) {
     return new Seats(
-        false,
+        VolumeState.OPEN,
         0,
         new LogPosition(new Term(1), new LogIndex(lastIndex)),
         listNames(numbers),

@@ -6,13 +6,18 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.consensus.model.GroupId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,8 +29,8 @@ class ObserversTest {
   void aSingleGroupHasNoObserversToWaitFor() {
     Observers observers = Observers.choose(createLayout(1, 5), GROUP);
 
-    assertThat(observers.isReadQuorum(_ -> 0)).isTrue();
-    assertThat(observers.isWriteQuorum(_ -> 0)).isTrue();
+    assertThat(observers.isReadQuorum(_ -> 0, false)).isTrue();
+    assertThat(observers.isWriteQuorum(_ -> 0, false)).isTrue();
   }
 
   @ParameterizedTest
@@ -34,20 +39,21 @@ class ObserversTest {
     for (int groupSize : List.of(3, 5, 7)) {
       Observers observers = Observers.choose(createLayout(groupCount, groupSize), GROUP);
 
-      assertThat(observers.isReadQuorum(_ -> groupSize / 2 + 1)).isTrue();
-      assertThat(observers.isWriteQuorum(_ -> groupSize / 2 + 1)).isTrue();
-      assertThat(observers.isReadQuorum(_ -> groupSize / 2)).isFalse();
+      assertThat(observers.isReadQuorum(_ -> groupSize / 2 + 1, false)).isTrue();
+      assertThat(observers.isWriteQuorum(_ -> groupSize / 2 + 1, false)).isTrue();
+      assertThat(observers.isReadQuorum(_ -> groupSize / 2, true)).isFalse();
     }
   }
 
   @Test
-  void aLostObserverGroupBlocksSyncsButNoRecovery() {
+  void aLostObserverGroupBlocksOnlyASyncThatMayOmitNone() {
     Observers observers = Observers.choose(createLayout(400, 5), GROUP);
 
     for (GroupId lost : observers.groups()) {
       ToIntFunction<GroupId> countAnswers = group -> group.equals(lost) ? 0 : 5;
-      assertThat(observers.isReadQuorum(countAnswers)).isTrue();
-      assertThat(observers.isWriteQuorum(countAnswers)).isFalse();
+      assertThat(observers.isReadQuorum(countAnswers, false)).isTrue();
+      assertThat(observers.isWriteQuorum(countAnswers, false)).isFalse();
+      assertThat(observers.isWriteQuorum(countAnswers, true)).isTrue();
     }
   }
 
@@ -80,9 +86,62 @@ class ObserversTest {
     for (ClusterLayout layout : layouts) {
       assertThat(
               Observers.choose(layout, GROUP)
-                  .isReadQuorum(group -> written.contains(group) ? 2 : 5))
+                  .isReadQuorum(group -> written.contains(group) ? 2 : 5, false))
           .isFalse();
     }
+  }
+
+  /**
+   * Covers every sequence of up to three additions and removals. After a removal, the sync of its
+   * ballot stands for all earlier ones.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 6})
+  void readQuorumsIntersectWriteQuorumsAfterAnyChanges(int groupCount) {
+    checkQuorums(List.of(createLayout(groupCount, 3)));
+  }
+
+  private static void checkQuorums(List<ClusterLayout> layouts) {
+    ClusterLayout last = layouts.getLast();
+    Observers current = Observers.choose(last, GROUP);
+    for (ClusterLayout layout : layouts) {
+      Observers other = Observers.choose(layout, GROUP);
+      boolean hasRemoval = !last.changes().removedGroups().equals(layout.changes().removedGroups());
+      for (Set<GroupId> read : listQuorums(other, answers -> other.isReadQuorum(answers, true))) {
+        // A quorum with a group that is removed and stopped does not occur.
+        if (read.stream().allMatch(last::hasGroup)) {
+          assertThat(listQuorums(current, answers -> current.isWriteQuorum(answers, true)))
+              .as("%s read under %s, written under %s", read, layout, last)
+              .noneMatch(written -> Collections.disjoint(read, written));
+        }
+      }
+      if (!hasRemoval) {
+        for (Set<GroupId> read :
+            listQuorums(current, answers -> current.isReadQuorum(answers, true))) {
+          assertThat(listQuorums(other, answers -> other.isWriteQuorum(answers, true)))
+              .as("%s read under %s, written under %s", read, last, layout)
+              .noneMatch(written -> Collections.disjoint(read, written));
+        }
+      }
+    }
+    if (layouts.size() <= 3) {
+      Stream.concat(
+              Stream.of(last.withAddedGroups(1), last.withAddedGroups(3)),
+              current.groups().stream().filter(_ -> last.groupCount() > 2).map(last::withoutGroup))
+          .forEach(next -> checkQuorums(Stream.concat(layouts.stream(), Stream.of(next)).toList()));
+    }
+  }
+
+  private static List<Set<GroupId>> listQuorums(
+      Observers observers, Predicate<ToIntFunction<GroupId>> isQuorum) {
+    List<GroupId> groups = observers.groups();
+    return IntStream.range(0, 1 << groups.size())
+        .mapToObj(bits ->
+            groups.stream()
+                .filter(group -> (bits >> groups.indexOf(group)) % 2 == 1)
+                .collect(Collectors.toSet()))
+        .filter(answered -> isQuorum.test(group -> answered.contains(group) ? 2 : 1))
+        .toList();
   }
 
   @ParameterizedTest

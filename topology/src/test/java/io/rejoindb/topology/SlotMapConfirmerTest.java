@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a replica gives its slot map to a client. The seed is a follower of group 0. */
 class SlotMapConfirmerTest {
@@ -213,9 +212,6 @@ class SlotMapConfirmerTest {
    * Group 2 was added, has taken the slots of the removed group 1, and waits after a cold start.
    */
   @Test
-  @ExpectedToFail(
-      value = "Only a serving leader publishes the claims of its group",
-      withExceptions = AssertionError.class)
   void confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader() {
     GroupId removed = new GroupId(1);
     ClusterLayout changed =
@@ -235,6 +231,7 @@ class SlotMapConfirmerTest {
     leader.ownership =
         SlotOwnership.createInitial(changed.getInitialSlots(new GroupId(0)))
             .withBallotState(ballot);
+    leader.agent.onOwnershipChanged(leader.ownership);
     leader.agent.onLeaderChanged(new LeaderHint(self.name(), self.address(), new Term(1)));
     restarted.advanceTime(Duration.ofMinutes(1));
 
@@ -243,6 +240,8 @@ class SlotMapConfirmerTest {
     restarted.advanceTime(Duration.ofSeconds(1));
 
     assertThat(result.resultNow()).isTrue();
+    assertThat(leader.topology.getSlotMap().getRanges(new GroupId(2)))
+        .isEqualTo(changed.getInitialSlots(removed));
   }
 
   private void emptyLastGroup() {

@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
-import org.awaitility.core.ConditionTimeoutException;
-import org.awaitility.core.TerminalFailureException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -158,26 +156,27 @@ class OutdatedGroupChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the coordinator's group-changes selects the observers of a recovery",
-      withExceptions = TerminalFailureException.class)
   void memberWithTheCurrentFileJoinsNoRecoveryWithoutObservers() throws Exception {
     moveSlotAndWrite();
     cluster.killAll();
 
     startWithOneCurrentFile(oldVolumes);
 
-    Awaitility.await()
-        .during(Duration.ofMinutes(1))
-        .atMost(LocalCluster.TIMEOUT)
-        .failFast(this::isFirstGroupAvailable)
-        .until(() -> true);
+    cluster.waitUntil(
+        FIRST_GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS);
+    cluster.start(ADDED_MEMBERS);
+    Conditions.waitUntil(
+        "the refusal of the member with the file",
+        () ->
+            cluster.getAdmin().observeGroup(FIRST_GROUP).getResponders().stream()
+                .map(member -> member.core().obstacle())
+                .anyMatch(obstacle ->
+                    obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK));
+    assertThat(FIRST_MEMBERS.subList(0, 2))
+        .noneMatch(name -> outdated.getProcess(name).hasLoggedEvent("PROVEN"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a member with the latest log coordinates, and only it asks the observers",
-      withExceptions = ConditionTimeoutException.class)
   void groupRecoversIfOnlyAMemberWithAShorterLogHasTheFile() throws Exception {
     Map<MemberName, Path> volumes = new HashMap<>();
     for (MemberName name : FIRST_MEMBERS) {
@@ -192,7 +191,7 @@ class OutdatedGroupChangesTest {
 
     startWithOneCurrentFile(volumes);
 
-    Awaitility.await().atMost(STOP_TIMEOUT).until(this::isFirstGroupAvailable);
+    Awaitility.await().atMost(LocalCluster.TIMEOUT).until(this::isFirstGroupAvailable);
   }
 
   /** Gives the current files only to the last member. */

@@ -97,6 +97,21 @@ class PromiseConflictsTest {
   }
 
   @Test
+  void groupAtUnlistedAddressesMeetsThroughAnotherGroup() throws Exception {
+    ClusterLayout layout = new ClusterLayout("orders", 2, 3, 0);
+    LocalCluster cluster = clusters.start(clusters.create(layout, 0, Map.of()));
+    List<MemberName> members = layout.getMembers(GROUP);
+    cluster.kill(members);
+    members.forEach(cluster.getAddresses()::moveToSpareAddress);
+
+    cluster.start(members);
+
+    Conditions.waitUntil(
+        "a recovery",
+        () -> members.stream().allMatch(name -> cluster.getProcess(name).hasLoggedEvent("PROVEN")));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "No process knows the address of another",
       withExceptions = AssertionError.class)

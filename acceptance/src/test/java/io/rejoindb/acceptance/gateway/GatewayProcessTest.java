@@ -117,6 +117,10 @@ class GatewayProcessTest {
     assertThat(connect(cluster.startGateway("--timeout=1m")).call("EXISTS b"))
         .startsWith("ROLLEDBACK");
 
+    Cli.Result status = Cli.run("status", "--check", "--config", cluster.getConfig().getFile());
+    assertThat(status.exitCode()).isNotZero();
+    assertThat(status.toString()).contains("rolled back", "RJ.ACCEPTLOSS");
+
     var secrets = cluster.getConfig().getSecrets();
     TextConnection operator = connect(gateway);
     operator.call("AUTH application " + secrets.readPassword(AccessRole.APPLICATION));

@@ -19,6 +19,7 @@ import io.rejoindb.testbed.cluster.ServerProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,16 @@ class MaintenanceCommandsTest {
       load.verify();
       cluster.killAll();
     }
+
+    cluster.start(oldName);
+    Conditions.waitUntil(
+        "the evidence of the replacement on the retired volume",
+        () ->
+            cluster.getAdmin().observeGroup(GROUP).getResponders().stream()
+                .anyMatch(retired ->
+                    retired.report().witnessPosition() != null
+                        || retired.core().membership().membership().findSeat(oldName) == null));
+    cluster.kill(List.of(oldName));
 
     clusters.closeLater(Cli.start(newCommand));
     cluster.start(

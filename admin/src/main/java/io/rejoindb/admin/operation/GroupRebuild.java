@@ -1,6 +1,5 @@
 package io.rejoindb.admin.operation;
 
-import io.rejoindb.consensus.model.Seat;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.admin.AdminClient;
@@ -14,6 +13,7 @@ import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberKind;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Seat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -70,7 +70,9 @@ record GroupRebuild(AdminClient client, GroupId group, RebuildSource source) {
           () -> fetchHistoryId(recipient));
     }
     List<MemberName> members =
-        Stream.concat(runningNames.stream(), view.getSeats().stream().filter(seat -> !seat.isWitness()).map(Seat::name))
+        Stream.concat(
+                runningNames.stream(),
+                view.getSeats().stream().filter(seat -> !seat.isWitness()).map(Seat::name))
             .distinct()
             .limit(groupSize)
             .sorted()

@@ -15,6 +15,10 @@ public record ProcessFault(Kind kind, String detail) {
     /** It leads, and refuses writes that add data for lack of disk space. */
     REFUSED_GROWTH,
     /** One of its files is invalid or outdated, so it could not start or recover again. */
-    FAILED_RELOAD
+    FAILED_RELOAD,
+    /** It leads, and too few observers answer for a move, a replacement or a ballot to go on. */
+    WAITING_SYNC,
+    /** It leads a group that stores a gateway's proof of a rollback. */
+    ROLLED_BACK
   }
 }

@@ -1,6 +1,5 @@
 package io.rejoindb.admin.slots;
 
-import io.rejoindb.config.ClusterLayout;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import io.rejoindb.admin.status.GroupView;
 import io.rejoindb.admin.status.Observation;
 import io.rejoindb.admin.status.ReplacedLogs;
 import io.rejoindb.admin.status.StatusText;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupBatch;
 import io.rejoindb.config.SlotCoverage;

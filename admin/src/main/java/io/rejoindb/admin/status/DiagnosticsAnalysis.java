@@ -64,6 +64,8 @@ final class DiagnosticsAnalysis {
           case UNUSABLE_BY_CLIENTS -> Problem.Kind.UNUSABLE_BY_CLIENTS;
           case REFUSED_CONNECTIONS -> Problem.Kind.REFUSED_CONNECTIONS;
           case REFUSED_GROWTH -> Problem.Kind.LOW_DISK_SPACE;
+          case WAITING_SYNC -> Problem.Kind.WAITING_SYNC;
+          case ROLLED_BACK -> Problem.Kind.ROLLED_BACK;
           case FAILED_RELOAD -> Problem.Kind.FAILED_RELOAD;
         };
     problems.addMemberSymptom(

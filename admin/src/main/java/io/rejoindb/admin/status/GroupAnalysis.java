@@ -342,6 +342,10 @@ public final class GroupAnalysis {
                   + names
                   + ", which need no leader to answer. "
                   + EMPTY_VOLUME_ADVICE);
+      case SERVING_ELSEWHERE ->
+          new Explanation(
+              "Other processes of it are serving: " + obstacle.detail() + ".",
+              "Repair the network or the addresses between them, or stop the processes that run on copies of its volumes.");
       case TOO_FEW_MATCHING_VOLUMES ->
           new Explanation(
               "Fewer than a majority of its members run on their own intact volumes: those of "

@@ -1,6 +1,5 @@
 package io.rejoindb.admin.status;
 
-import java.util.Iterator;
 import io.rejoindb.admin.protocol.ProcessStatus;
 import io.rejoindb.admin.protocol.SlotsReport;
 import io.rejoindb.config.ClusterLayout;
@@ -20,6 +19,7 @@ import io.rejoindb.consensus.model.VolumeUse;
 import io.rejoindb.consensus.status.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -167,7 +167,10 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
             .iterator();
     List<MemberName> names = new ArrayList<>();
     for (MemberName name : initialNames) {
-      names.add(getObservation(name).address() == null && successors.hasNext() ? successors.next() : name);
+      names.add(
+          getObservation(name).address() == null && successors.hasNext()
+              ? successors.next()
+              : name);
     }
     return names;
   }

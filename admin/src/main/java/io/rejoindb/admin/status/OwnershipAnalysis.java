@@ -61,7 +61,7 @@ final class OwnershipAnalysis {
         createProblem(
             Problem.Kind.UNACQUIRED_SLOTS,
             List.of(source),
-            "It has released slots %s, and group %s has not acquired them. If that lasts, check the network between the two groups, and run assign-slots."
+            "It has released slots %s, and group %s has not acquired them. If that lasts and no sync waits for observers, check the network between the two groups, and run assign-slots."
                 .formatted(move.slots(), move.peer())));
   }
 

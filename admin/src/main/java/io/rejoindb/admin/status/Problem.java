@@ -27,8 +27,10 @@ public record Problem(
     FAILED_HANDSHAKE,
     UNAVAILABLE,
     UNKNOWN,
+    ROLLED_BACK,
 
     NO_SPARE_VOTER,
+    WAITING_SYNC,
     UNFINISHED_BALLOT,
     UNACQUIRED_SLOTS,
     FAILING_REQUESTS,
@@ -55,7 +57,8 @@ public record Problem(
     /** Returns whether it fails {@code status --check} although every group is healthy. */
     boolean failsCheck() {
       return switch (this) {
-        case UNFINISHED_BALLOT,
+        case ROLLED_BACK,
+            UNFINISHED_BALLOT,
             REFUSED_CONNECTIONS,
             UNUSABLE_BY_CLIENTS,
             FAILED_RELOAD,

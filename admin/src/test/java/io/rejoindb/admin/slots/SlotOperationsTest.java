@@ -308,7 +308,8 @@ class SlotOperationsTest {
     return createPendingAddition(directory, 1);
   }
 
-  private static FakeCluster createPendingAddition(Path directory, int initialGroupCount) throws IOException {
+  private static FakeCluster createPendingAddition(Path directory, int initialGroupCount)
+      throws IOException {
     ClusterLayout layout = new ClusterLayout("orders", initialGroupCount, 3, 0).withAddedGroups(2);
     FakeCluster grown = FakeCluster.createHealthy(directory, layout);
     grown.config.writeLayout(layout);

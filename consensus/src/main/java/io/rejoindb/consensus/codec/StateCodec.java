@@ -147,6 +147,7 @@ public final class StateCodec {
     }
     if (out.hasFieldsOf(PeerProtocol.V5)) {
       out.writeBoolean(report.unconfirmed());
+      out.writeInt(report.groupIdLimit());
     }
   }
 
@@ -178,7 +179,8 @@ public final class StateCodec {
         in.hasFieldsOf(PeerProtocol.V4) ? in.readNullable(StateCodec::readDivergence) : null,
         in.hasFieldsOf(PeerProtocol.V4) ? readPosition(in) : LogPosition.ZERO,
         in.hasFieldsOf(PeerProtocol.V4) ? new GroupFormat(in.readInt()) : GroupFormat.INITIAL,
-        in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean());
+        in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean(),
+        in.hasFieldsOf(PeerProtocol.V5) ? in.readInt() : 0);
   }
 
   static void writePrefix(Encoder out, LogPrefix prefix) {

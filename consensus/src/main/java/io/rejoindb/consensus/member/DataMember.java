@@ -82,6 +82,7 @@ public final class DataMember implements MemberBehavior {
   private final PeerLogReader peerLogs;
   private final LeaderHealth leaderHealth;
   private final DivergenceMonitor divergenceMonitor;
+  private final ObserverReports observerReports;
 
   DataMember(
       SharedComponents shared,
@@ -159,7 +160,7 @@ public final class DataMember implements MemberBehavior {
                 health::isDegraded),
             () -> leaderHealth.isHandoverOverdue() && !health.isDegraded(state.getSelf()),
             leadership::startAfterElection);
-    ObserverReports observerReports = new ObserverReports(timers, shared.ports().watermarks());
+    observerReports = new ObserverReports(timers, shared.ports().watermarks());
     coordinator =
         new Coordinator(
             state,
@@ -249,6 +250,7 @@ public final class DataMember implements MemberBehavior {
   @Override
   public void onReport(Peer sender, Report report) {
     divergenceMonitor.checkReport(sender, report);
+    observerReports.onReport(report);
     campaign.onReport(sender, report);
     activation.onReport(report);
     retention.onReport(sender, report);
@@ -333,7 +335,10 @@ public final class DataMember implements MemberBehavior {
     if (coordinator.isPreparing()) {
       flags.add(Report.Flag.PREPARING);
     }
-    if (admissionState.isMatching() && !state.isLeaving() && !state.isStorageStalled()) {
+    if (admissionState.isMatching()
+        && !state.isLeaving()
+        && !state.isStorageStalled()
+        && !observerReports.needsOtherCoordinator()) {
       flags.add(Report.Flag.CAN_COORDINATE);
     }
     if (!applier.isLagging()) {

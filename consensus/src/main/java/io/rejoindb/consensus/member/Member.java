@@ -84,6 +84,7 @@ public final class Member {
             shared.messenger(),
             shared.declarations(),
             shared.ports().addedMembers(),
+            shared.ports().watermarks(),
             log,
             admissionState,
             this::addFlags);

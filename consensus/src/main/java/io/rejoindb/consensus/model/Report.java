@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  *     protocol 4
  * @param unconfirmed whether it leads a forced history that no ballot has confirmed; never before
  *     peer protocol 5
+ * @param groupIdLimit one more than the highest group id in its configuration; 0 from a process
+ *     that cannot coordinate, and before peer protocol 5
  */
 public record Report(
     MemberKind kind,
@@ -59,7 +61,8 @@ public record Report(
     @Nullable Divergence divergence,
     LogPosition joinPosition,
     GroupFormat format,
-    boolean unconfirmed) {
+    boolean unconfirmed,
+    int groupIdLimit) {
 
   /** A yes-or-no property of the process. The order is part of the wire format. */
   public enum Flag {
@@ -67,7 +70,9 @@ public record Report(
     PROVEN,
     /** It is the leader of {@code term}. */
     LEADING,
-    /** Its volume matches the membership in its own log, so it can coordinate a recovery. */
+    /**
+     * It can coordinate a recovery, which needs a volume that matches the membership in its log.
+     */
     CAN_COORDINATE,
     /** It takes part in a recovery's Prepare that has not timed out. */
     PREPARING,

@@ -5,6 +5,7 @@ import io.rejoindb.consensus.model.Watermark;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions that a group's observers, which are replicas of other groups, remember it to have
@@ -30,10 +31,18 @@ public interface OutsideWatermarks {
    * The result of one request to all observers.
    *
    * @param awaitedObservers empty if a quorum has answered; otherwise the observers that have not
+   * @param servingLeader a leader of the group that {@code awaitedObservers} hear from, if any
    */
-  record Answers(List<Watermark> watermarks, List<MemberName> awaitedObservers) {
+  record Answers(
+      List<Watermark> watermarks,
+      List<MemberName> awaitedObservers,
+      @Nullable MemberName servingLeader) {
     /** The result in a cluster of one group. */
     public static final Answers NONE = new Answers(List.of(), List.of());
+
+    public Answers(List<Watermark> watermarks, List<MemberName> awaitedObservers) {
+      this(watermarks, awaitedObservers, null);
+    }
 
     public boolean hasQuorum() {
       return awaitedObservers.isEmpty();
@@ -61,5 +70,18 @@ public interface OutsideWatermarks {
   /** Returns the watermarks that observers have sent so far, also unasked by the core. */
   default List<Watermark> listKnownWatermarks() {
     return List.of();
+  }
+
+  /** Returns one more than the highest group id in this process's configuration, or 0. */
+  default int getGroupIdLimit() {
+    return 0;
+  }
+
+  /** Records the {@link #getGroupIdLimit} of another member. */
+  default void recordGroupIdLimit(int limit) {}
+
+  /** Returns whether the group has observers, none of which this process's configuration lists. */
+  default boolean lacksObservers() {
+    return false;
   }
 }

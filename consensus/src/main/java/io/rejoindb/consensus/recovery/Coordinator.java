@@ -217,7 +217,7 @@ public final class Coordinator {
   }
 
   private void continueProbe(ProbeRound round, Evidence evidence) {
-    if (round.isComplete(evidence)) {
+    if (round.isComplete(evidence) && !observerReports.needsOtherCoordinator()) {
       forcedRecovery.saveHistory();
       prepare =
           new PrepareRound(

@@ -3,6 +3,7 @@ package io.rejoindb.consensus.recovery;
 import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.HistoryId;
 import io.rejoindb.consensus.model.MemberName;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.state.Timer;
@@ -29,13 +30,26 @@ public final class ObserverReports {
 
   private final Map<HistoryId, Watermark> watermarks = new LinkedHashMap<>();
   private List<MemberName> awaitedObservers = List.of();
+  private @Nullable MemberName servingLeader;
   private int pendingRequestCount;
+  private int reportedGroupIdLimit;
 
   public ObserverReports(Timers timers, OutsideWatermarks observers) {
     this.timers = timers;
     this.observers = observers;
     this.refetchTimer = timers.createTimer();
     this.quorumTimer = timers.createTimer();
+  }
+
+  /** Takes a peer's report, whose configuration may list observers that this process's lacks. */
+  public void onReport(Report report) {
+    reportedGroupIdLimit = Math.max(reportedGroupIdLimit, report.groupIdLimit());
+    observers.recordGroupIdLimit(report.groupIdLimit());
+  }
+
+  /** Returns whether only a peer can ask the observers, and so must coordinate. */
+  public boolean needsOtherCoordinator() {
+    return reportedGroupIdLimit > observers.getGroupIdLimit() && observers.lacksObservers();
   }
 
   /** Asks the observers, and runs {@code onQuorum} if a quorum answers this request. */
@@ -57,6 +71,7 @@ public final class ObserverReports {
       pendingRequestCount--;
       answers.watermarks().forEach(this::addWatermark);
       awaitedObservers = answers.awaitedObservers();
+      servingLeader = answers.servingLeader();
       if (answers.hasQuorum()) {
         quorumTimer.start(2 * timeout);
         onQuorum.run();
@@ -131,6 +146,13 @@ public final class ObserverReports {
   @Nullable RecoveryObstacle findQuorumObstacle() {
     if (awaitedObservers.isEmpty()) {
       return null;
+    }
+    if (servingLeader != null) {
+      return new RecoveryObstacle(
+          RecoveryObstacle.Kind.SERVING_ELSEWHERE,
+          List.of(servingLeader),
+          "the observers %s hear from its serving leader %s"
+              .formatted(awaitedObservers, servingLeader));
     }
     return new RecoveryObstacle(
         RecoveryObstacle.Kind.WAITING_FOR_OBSERVERS,

@@ -12,6 +12,7 @@ import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.model.VolumeOffer;
 import io.rejoindb.consensus.port.AddedMembers;
+import io.rejoindb.consensus.port.OutsideWatermarks;
 import io.rejoindb.consensus.state.DeclarationTable;
 import io.rejoindb.consensus.state.LeaderContact;
 import io.rejoindb.consensus.state.Messenger;
@@ -37,6 +38,7 @@ public final class Announcer {
   private final Messenger messenger;
   private final DeclarationTable declarations;
   private final AddedMembers addedMembers;
+  private final OutsideWatermarks observers;
   private final Timing timing;
   private final LogView log;
   private final AdmissionState admissionState;
@@ -56,6 +58,7 @@ public final class Announcer {
       Messenger messenger,
       DeclarationTable declarations,
       AddedMembers addedMembers,
+      OutsideWatermarks observers,
       LogView log,
       AdmissionState admissionState,
       Consumer<Set<Report.Flag>> addRoleFlags) {
@@ -67,6 +70,7 @@ public final class Announcer {
     this.messenger = messenger;
     this.declarations = declarations;
     this.addedMembers = addedMembers;
+    this.observers = observers;
     this.timing = timers.getTiming();
     this.log = log;
     this.admissionState = admissionState;
@@ -129,7 +133,8 @@ public final class Announcer {
         state.findDivergence(),
         durable.joinPosition(),
         log.getFormat(),
-        state.leadsUnconfirmedHistory());
+        state.leadsUnconfirmedHistory(),
+        observers.getGroupIdLimit());
   }
 
   /**

@@ -6,11 +6,13 @@ import io.rejoindb.consensus.model.History;
 import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.LogPosition;
 import io.rejoindb.consensus.model.MemberKind;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Quorum;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.VolumeUse;
+import io.rejoindb.consensus.model.WitnessPosition;
 import io.rejoindb.consensus.port.StopReason;
 import io.rejoindb.consensus.state.EventEmitter;
 import io.rejoindb.consensus.state.LeaderContact;
@@ -160,11 +162,34 @@ public final class Fencing {
         supersession.committed()
             || (leaderContact.permitsRecovery()
                 && !log.getLastPosition().isAfter(supersession.lastPosition()));
+    if (supersession.committed()) {
+      markIfRetired(supersession.membership());
+    }
     if (binding
         && state.findDivergence() == null
         && admissionState.isSupersededBy(supersession.membership())) {
       admissionState.stopAsSuperseded(supersession.membership());
     }
+  }
+
+  /**
+   * A retired name is a seat of every earlier membership. With the position of its retirement, its
+   * volume refuses a recovery from those instead of completing it.
+   */
+  private void markIfRetired(MembershipEntry committed) {
+    History history = state.getHistory();
+    if (history != null
+        && state.ownsVolume()
+        && state.findDivergence() == null
+        && isRetiredBy(committed, state.getName(), log.getLastPosition())) {
+      state.setWitnessPosition(
+          new WitnessPosition(state.getName(), history.id(), committed.position()));
+      state.saveWitnessPosition();
+    }
+  }
+
+  private static boolean isRetiredBy(MembershipEntry entry, MemberName name, LogPosition logEnd) {
+    return entry.membership().findSeat(name) == null && entry.position().isAfter(logEnd);
   }
 
   /** A delayed dismissal must not end a process that has been admitted since. */
@@ -193,7 +218,10 @@ public final class Fencing {
     // The memberships of diverged logs cannot be compared.
     if (committed != null
         && state.findDivergence() == null
-        && committed.supersedes(peer.name(), report.admission())) {
+        && (committed.supersedes(peer.name(), report.admission())
+            || (report.history() != null
+                && report.witnessPosition() == null
+                && isRetiredBy(committed, peer.name(), report.lastPosition())))) {
       messenger.send(peer, new Message.Supersession(committed, true, log.getLastPosition()));
     }
   }

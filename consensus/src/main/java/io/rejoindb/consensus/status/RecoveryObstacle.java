@@ -25,6 +25,8 @@ public record RecoveryObstacle(Kind kind, List<MemberName> members, String detai
     TOO_FEW_USABLE_MEMBERS,
     /** Too few observers answer. {@code members} are the silent replicas of other groups. */
     WAITING_FOR_OBSERVERS,
+    /** Observers hear from the leader in {@code members}, so these volumes may be copies. */
+    SERVING_ELSEWHERE,
     /** The best log is behind a watermark or a witness. Restore the volumes, or force recovery. */
     BEHIND_WATERMARK,
     /** The group has committed two different logs. Choose one, and force recovery. */

@@ -224,7 +224,8 @@ class RecoveryConditionsTest {
             null,
             LogPosition.ZERO,
             GroupFormat.LATEST,
-            false));
+            false,
+            0));
   }
 
   private static String abbreviateSeat(Seat seat) {

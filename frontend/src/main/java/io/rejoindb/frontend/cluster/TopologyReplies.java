@@ -98,15 +98,12 @@ public final class TopologyReplies {
 
   /**
    * Lettuce keeps the commands for a closed connection until it reopens, or its node is omitted.
-   * Every node is listed if a group beside {@code confirmedGroups} has a lost leader.
+   * Only the lost leaders of {@code confirmedGroups} are omitted.
    */
   public Reply getNodesWithoutLostLeaders(Set<GroupId> confirmedGroups) {
-    boolean isConfirmed =
-        topology.getViews().stream()
-            .allMatch(view ->
-                view.lostLeaders().omittedNames().isEmpty()
-                    || confirmedGroups.contains(view.group()));
-    return isConfirmed ? nodesWithoutLostLeaders.getReply() : getNodes();
+    return confirmedGroups.isEmpty()
+        ? getNodes()
+        : nodesWithoutLostLeaders.getReply(confirmedGroups);
   }
 
   public String getOwnNodeId() {
@@ -252,6 +249,7 @@ public final class TopologyReplies {
     private final boolean resolvesConflicts;
     private final Map<GroupId, Part<T>> parts = new HashMap<>();
     private @Nullable Reply reply;
+    private Set<GroupId> groupsWithLostLeaders = Set.of();
     private long revision;
     private long assemblyNanos;
 
@@ -268,13 +266,20 @@ public final class TopologyReplies {
       this.assembler = assembler;
     }
 
-    synchronized Reply getReply() {
+    Reply getReply() {
+      return getReply(Set.of());
+    }
+
+    /** Only the states of {@code confirmedGroups} have lost leaders. */
+    synchronized Reply getReply(Set<GroupId> confirmedGroups) {
       long currentRevision = topology.getRevision();
       if (reply == null
           || revision != currentRevision
+          || !confirmedGroups.equals(groupsWithLostLeaders)
           || System.nanoTime() - assemblyNanos > MAX_REPLY_AGE_NANOS) {
         assemblyNanos = System.nanoTime();
         revision = currentRevision;
+        groupsWithLostLeaders = confirmedGroups;
         SlotMap slotMap = topology.getSlotMap();
         reply =
             assembler.apply(
@@ -296,7 +301,9 @@ public final class TopologyReplies {
               topology.getTerm(group),
               slotMap.getRanges(group),
               members,
-              topology.getLostLeaders(group).omittedNames());
+              groupsWithLostLeaders.contains(group)
+                  ? topology.getLostLeaders(group).omittedNames()
+                  : List.of());
       Part<T> part = parts.get(group);
       if (part == null || !part.state().equals(state)) {
         part = new Part<>(state, partBuilder.apply(state));

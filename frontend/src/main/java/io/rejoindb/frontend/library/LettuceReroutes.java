@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.library;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.rejoindb.commands.spec.CommandFlag;
@@ -11,6 +12,7 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.GroupView;
 import io.rejoindb.topology.Topology;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +77,7 @@ public final class LettuceReroutes {
     }
     int patternSlot = HashSlots.computeSlot(arguments[1]);
     Set<GroupId> otherGroups =
-        topology.listGroups().stream()
+        topology.listActiveGroups().stream()
             .filter(group -> !group.equals(topology.getOwnGroup()))
             .collect(toSet());
     if (otherGroups.isEmpty()
@@ -92,18 +94,20 @@ public final class LettuceReroutes {
 
   /** Returns the groups whose lost leaders a slot map may omit now. */
   public CompletableFuture<Set<GroupId>> confirmOmissions() {
-    Set<GroupId> groups =
-        topology.getViews().stream()
+    Map<GroupId, CompletableFuture<Boolean>> fetches =
+        topology.listActiveViews().stream()
             .filter(view -> !view.lostLeaders().omittedNames().isEmpty())
-            .map(GroupView::group)
-            .collect(toSet());
-    return groups.isEmpty()
-        ? CompletableFuture.completedFuture(groups)
-        : viewFetcher.apply(groups).thenApply(hasViews -> hasViews ? groups : Set.of());
+            .collect(toMap(GroupView::group, view -> viewFetcher.apply(Set.of(view.group()))));
+    return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ ->
+            fetches.entrySet().stream()
+                .filter(fetch -> fetch.getValue().join())
+                .map(Map.Entry::getKey)
+                .collect(toSet()));
   }
 
   private boolean isOtherGroupRerouting() {
-    return topology.getViews().stream()
+    return topology.listActiveViews().stream()
         .anyMatch(view ->
             view.lostLeaders().isRerouting() && !view.group().equals(topology.getOwnGroup()));
   }

@@ -13,17 +13,15 @@ import io.rejoindb.topology.Topology;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LettuceReroutesTest {
-  @Test
-  @ExpectedToFail(
-      value = "The last view of a removed group is kept, and its leader confirms nothing",
-      withExceptions = AssertionError.class)
-  void removedGroupDoesNotPreventTheOmissionOfALostLeader() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppedGroupDoesNotPreventTheOmissionOfALostLeader(boolean isRemoved) {
     GroupId healthy = new GroupId(0);
-    GroupId removed = new GroupId(1);
+    GroupId stopped = new GroupId(1);
     ClusterLayout layout = new ClusterLayout("orders", 1, 3, 0).withAddedGroups(1);
     Address address = new Address("localhost", 7000);
     Topology topology =
@@ -34,12 +32,13 @@ class LettuceReroutesTest {
       topology.mergeView(
           new GroupView(group, 1, 1, new Term(1), leader, List.of(leader), List.of(), lostLeaders));
     }
-    topology.refreshConfiguration(layout.withoutGroup(removed));
+    topology.refreshConfiguration(isRemoved ? layout.withoutGroup(stopped) : layout);
 
     LettuceReroutes reroutes =
         new LettuceReroutes(
-            topology, groups -> CompletableFuture.completedFuture(!groups.contains(removed)));
+            topology, groups -> CompletableFuture.completedFuture(!groups.contains(stopped)));
 
-    assertThat(reroutes.confirmOmissions().join()).contains(healthy);
+    assertThat(reroutes.confirmOmissions().join()).containsExactly(healthy);
+    assertThat(topology.listActiveViews()).hasSize(isRemoved ? 1 : 2);
   }
 }

@@ -144,6 +144,12 @@ public final class RequestService {
     return current == null ? null : current.context.session();
   }
 
+  /** Returns the error of the stored proof of a rollback, or null unless this replica serves. */
+  public @Nullable String findRollbackError() {
+    ActiveSession current = activeSession;
+    return current == null ? null : current.context.committed().findRollbackError();
+  }
+
   /** Returns a timeline with every acknowledged write, or null unless this replica serves. */
   public @Nullable Timeline findTimeline() {
     ActiveSession current = activeSession;

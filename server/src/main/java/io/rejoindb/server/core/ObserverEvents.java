@@ -29,6 +29,21 @@ record ObserverEvents(OutsideWatermarks observers, Executor core) implements Out
     return observers.listKnownWatermarks();
   }
 
+  @Override
+  public int getGroupIdLimit() {
+    return observers.getGroupIdLimit();
+  }
+
+  @Override
+  public void recordGroupIdLimit(int limit) {
+    observers.recordGroupIdLimit(limit);
+  }
+
+  @Override
+  public boolean lacksObservers() {
+    return observers.lacksObservers();
+  }
+
   private Consumer<Answers> wrapCallback(Consumer<Answers> callback) {
     return answers -> core.execute(() -> callback.accept(answers));
   }

@@ -127,8 +127,9 @@ final class DataMember implements Member {
             records.getRequestService()::readOwnership,
             owner -> requireNonNull(records.findMover()).stopIfOutdated(owner),
             this::isOpeningVolume,
-            node.getNetwork()::listPeerAddresses);
-    node.setTopology(topology);
+            node.getNetwork()::listPeerAddresses,
+            node.getNetwork()::learnAddresses);
+    node.setTopology(topology, gossip);
     records.addOwnershipListener(gossip::onOwnershipChanged);
     records.addOwnershipListener(
         new MoveLogger(detail -> node.logEvent(LifecycleEvent.SLOTS_CHANGED, detail))

@@ -6,6 +6,7 @@ import io.rejoindb.admin.protocol.ForeignVolume;
 import io.rejoindb.admin.protocol.ProcessFault;
 import io.rejoindb.config.AddressBook;
 import io.rejoindb.config.ClusterConfig;
+import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.FileReloader;
 import io.rejoindb.config.LoadedSecrets;
@@ -29,6 +30,7 @@ import io.rejoindb.server.node.NodeHandle;
 import io.rejoindb.server.node.NodeState;
 import io.rejoindb.server.node.RecentFaults;
 import io.rejoindb.server.volume.SpaceGuard;
+import io.rejoindb.topology.Gossip;
 import io.rejoindb.topology.Topology;
 import io.rejoindb.transport.Channels;
 import io.rejoindb.transport.Credentials;
@@ -77,6 +79,7 @@ final class Node implements NodeHandle {
   private volatile @Nullable ForeignVolume foreignVolume;
   private volatile @Nullable SpaceGuard spaceGuard;
   private volatile @Nullable Topology topology;
+  private volatile @Nullable Gossip gossip;
   private volatile List<FileReloader> reloaders = List.of();
 
   /** Throws {@link ConfigException} if one of the {@link StartInputs} is unusable. */
@@ -124,7 +127,7 @@ final class Node implements NodeHandle {
         new ConsensusNetwork(
             eventLoop,
             transport,
-            config.getLayout(),
+            addressBook::getLayout,
             addressBook,
             secrets::getPasswordHashes,
             problem -> eventLog.logEvent(null, LifecycleEvent.PEER_REJECTED, problem));
@@ -298,7 +301,10 @@ final class Node implements NodeHandle {
 
   @Override
   public List<GroupId> getGroups() {
-    return groups;
+    ClusterLayout layout = addressBook.getLayout();
+    return options.kind() == MemberKind.DATA
+        ? groups
+        : groups.stream().filter(group -> !layout.isRemoved(group)).toList();
   }
 
   @Override
@@ -337,7 +343,8 @@ final class Node implements NodeHandle {
     return eventLog.getRecentEvents();
   }
 
-  void setTopology(Topology replicaTopology) {
+  void setTopology(Topology replicaTopology, Gossip replicaGossip) {
+    gossip = replicaGossip;
     topology = replicaTopology;
   }
 
@@ -362,6 +369,16 @@ final class Node implements NodeHandle {
             "%s lacks group %s, without which this group can neither recover nor move slots; copy the current file to this machine"
                 .formatted(config.getGroupChangesFile(), group))
         .ifPresent(detail -> faults.add(new ProcessFault(ProcessFault.Kind.FAILED_RELOAD, detail)));
+    Optional.ofNullable(gossip)
+        .map(Gossip::listObserversAwaitedBySync)
+        .filter(names -> !names.isEmpty())
+        .map(names ->
+            "its group's moves, replacements and ballots wait for the observers %s; start or reconnect those on their own volumes, or else on empty ones, and upgrade any that run release 0.2.0"
+                .formatted(names))
+        .ifPresent(detail -> faults.add(new ProcessFault(ProcessFault.Kind.WAITING_SYNC, detail)));
+    Optional.ofNullable(recordService)
+        .map(records -> records.getRequestService().findRollbackError())
+        .ifPresent(detail -> faults.add(new ProcessFault(ProcessFault.Kind.ROLLED_BACK, detail)));
     Optional.ofNullable(spaceGuard)
         .map(SpaceGuard::findShortage)
         .ifPresent(

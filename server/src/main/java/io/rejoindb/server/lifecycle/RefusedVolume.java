@@ -29,6 +29,9 @@ final class RefusedVolume implements AutoCloseable {
   private Optional<DirectoryVersion> latestVersion;
   private final @Nullable DonorOffer offer;
 
+  /** The owner, if it gets no offer. A later {@code group-changes} may list its group. */
+  private final @Nullable VolumeOwner unlistedOwner;
+
   /** Set if the volume was locked or replaced between its refusal and its offer. */
   private boolean offerInterrupted;
 
@@ -42,7 +45,8 @@ final class RefusedVolume implements AutoCloseable {
     this.directory = directory;
     this.refusedVersion = readVersion(directory);
     this.latestVersion = refusedVersion;
-    this.offer = owner != null && isDataMemberOfCluster(owner) ? createOffer(owner) : null;
+    this.unlistedOwner = owner == null || isDataMemberOfCluster(owner) ? null : owner;
+    this.offer = owner != null && unlistedOwner == null ? createOffer(owner) : null;
     if (owner != null && !offerInterrupted) {
       node.setForeignVolume(
           new ForeignVolume(
@@ -88,6 +92,7 @@ final class RefusedVolume implements AutoCloseable {
     latestVersion = readVersion(directory);
     if (latestVersion.equals(refusedVersion)
         && !offerInterrupted
+        && (unlistedOwner == null || !isDataMemberOfCluster(unlistedOwner))
         && (offer == null || !offer.isOutdated())) {
       return false;
     }

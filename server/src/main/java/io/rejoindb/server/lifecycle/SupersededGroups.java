@@ -46,6 +46,10 @@ final class SupersededGroups {
       scheduleCheck();
     }
     groups.add(group);
+    exitIfSupersededEverywhere();
+  }
+
+  private void exitIfSupersededEverywhere() {
     if (listOtherGroups().isEmpty()) {
       node.getSignals().raiseExit(ExitCode.SUPERSEDED, "superseded in all of its groups");
     }
@@ -56,6 +60,9 @@ final class SupersededGroups {
   }
 
   private void checkDuplicates() {
+    // The remaining groups may have been removed meanwhile.
+    exitIfSupersededEverywhere();
+    groups.retainAll(node.getGroups());
     Map<UUID, Set<GroupId>> duplicates = node.getNetwork().listDuplicateGroups();
     List<GroupId> abandonedGroups =
         groups.stream()

@@ -16,17 +16,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Combines the configured addresses, those in memberships and those learned from peers. */
 final class AddressSources {
   static final int MAX_LEARNED_ADDRESS_COUNT = 4;
 
-  private final ClusterLayout layout;
+  private final Supplier<ClusterLayout> layoutSupplier;
   private final MemberDirectory configuredAddresses;
   private final Map<MemberName, SequencedSet<Address>> learnedAddresses = new HashMap<>();
 
-  AddressSources(ClusterLayout layout, MemberDirectory configuredAddresses) {
-    this.layout = layout;
+  AddressSources(Supplier<ClusterLayout> layoutSupplier, MemberDirectory configuredAddresses) {
+    this.layoutSupplier = layoutSupplier;
     this.configuredAddresses = configuredAddresses;
   }
 
@@ -52,6 +53,7 @@ final class AddressSources {
    * of the group may be a member's.
    */
   Set<MemberAddress> collectAddresses(Collection<CoreEndpoint> endpoints) {
+    ClusterLayout layout = layoutSupplier.get();
     Set<MemberName> names = new HashSet<>();
     Set<MemberAddress> result = new HashSet<>();
     for (CoreEndpoint endpoint : endpoints) {
@@ -59,7 +61,9 @@ final class AddressSources {
       if (membership == null) {
         GroupId group = endpoint.getCore().group();
         names.addAll(layout.getMembers(group));
-        names.addAll(layout.getWitnesses(group));
+        if (group.value() < layout.getGroupIdLimit()) {
+          names.addAll(layout.getWitnesses(group));
+        }
         names.addAll(configuredAddresses.listReplacementNames(group));
         learnedAddresses.keySet().stream()
             .filter(name -> layout.parseGroup(name).equals(Optional.of(group)))

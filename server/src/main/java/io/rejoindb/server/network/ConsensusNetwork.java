@@ -81,14 +81,14 @@ public final class ConsensusNetwork {
   public ConsensusNetwork(
       EventLoop eventLoop,
       PeerTransport transport,
-      ClusterLayout layout,
+      Supplier<ClusterLayout> layoutSupplier,
       MemberDirectory configuredAddresses,
       Supplier<PasswordHashes> passwordHashes,
       Consumer<String> problemLog) {
     this.eventLoop = eventLoop;
     this.transport = transport;
     this.configuredAddresses = configuredAddresses;
-    this.addressSources = new AddressSources(layout, configuredAddresses);
+    this.addressSources = new AddressSources(layoutSupplier, configuredAddresses);
     this.dialer = new Dialer(eventLoop, transport, new DialListener());
     this.ownAddressMonitor =
         new OwnAddressMonitor(
@@ -97,7 +97,7 @@ public final class ConsensusNetwork {
         new AddressConfirmation(transport, this::onConfirmationChanged, problemLog);
     this.clientPortMonitor = new ClientPortMonitor(transport);
     this.passwordComparison = new PasswordComparison(passwordHashes);
-    this.layout = layout;
+    this.layout = layoutSupplier.get();
     this.problemLog = problemLog;
     transport.accept(Purpose.CONSENSUS, channel -> addChannel(channel, null));
     eventLoop.terminationFuture().addListener(_ -> allocator.releaseBuffers());
@@ -172,6 +172,12 @@ public final class ConsensusNetwork {
         dialer.setTargets(targets);
       });
     }
+  }
+
+  /** Dials those of {@code addresses} that belong to the groups of this process. */
+  public void learnAddresses(List<MemberAddress> addresses) {
+    addresses.forEach(addressSources::learnAddress);
+    refreshAddresses();
   }
 
   /** Returns the groups of each other responsive process of this name, by its instance id. */
@@ -401,10 +407,7 @@ public final class ConsensusNetwork {
       case Frame.ClientPortResult result -> clientPortMonitor.onPeerResult(link, result.isOpen());
       case Frame.PasswordFingerprints passwords ->
           passwordComparison.onFingerprints(link, passwords.fingerprints());
-      case Frame.AddressList list -> {
-        list.addresses().forEach(addressSources::learnAddress);
-        refreshAddresses();
-      }
+      case Frame.AddressList list -> learnAddresses(list.addresses());
     }
   }
 

@@ -22,16 +22,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One process of a cluster with two added groups, whose {@code group-changes} is replaced. */
 class GroupChangesReloadTest {
   private static final ClusterLayout PREVIOUS_LAYOUT =
       new ClusterLayout("t", 2, 3, 1).withAddedGroups(1);
   private static final ClusterLayout LAYOUT = PREVIOUS_LAYOUT.withAddedGroups(1);
-
-  /** Covers several reloads. */
-  private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(3);
 
   private InProcessCluster cluster;
 
@@ -54,30 +50,26 @@ class GroupChangesReloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The layout is consulted only once, when the volume is refused",
-      withExceptions = AssertionError.class)
   void offersTheVolumeOfAGroupThatTheFileListsLater() throws Exception {
     startOnVolumeOfAddedGroup(PREVIOUS_LAYOUT);
     waitUntilStatus("t-0-0", status -> status.foreignVolume() != null);
 
     writeLayout(LAYOUT);
 
-    assertThat(waitForOffer(RELOAD_TIMEOUT)).isTrue();
+    assertThat(waitForOffer(InProcessCluster.TIMEOUT)).isTrue();
   }
 
   /** No duplicate can supersede it there, so it would never exit as superseded in all groups. */
   @Test
-  @ExpectedToFail(
-      value = "The groups of a process are fixed at its start",
-      withExceptions = AssertionError.class)
-  void witnessStopsTheCoreOfARemovedGroup() throws Exception {
+  void witnessDropsARemovedGroup() throws Exception {
     cluster.start("t-witness-0");
     waitUntilStatus("t-witness-0", status -> status.cores().size() == 2);
 
     writeLayout(LAYOUT.withoutGroup(new GroupId(1)));
 
-    assertThat(pollStatus("t-witness-0", status -> status.cores().size() == 1, RELOAD_TIMEOUT))
+    assertThat(
+            pollStatus(
+                "t-witness-0", status -> status.cores().size() == 1, InProcessCluster.TIMEOUT))
         .isTrue();
   }
 

@@ -541,7 +541,7 @@ class ConsensusNetworkTest {
           new ConsensusNetwork(
               process.getEventLoop(),
               process.getTransport(),
-              LAYOUT,
+              () -> LAYOUT,
               new MemberDirectory() {
                 @Override
                 public Optional<Address> findAddress(MemberName name) {

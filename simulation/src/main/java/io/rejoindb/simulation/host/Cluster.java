@@ -31,11 +31,12 @@ public final class Cluster {
   private final HostSettings settings;
   private long diskLatencyLimit = Long.MAX_VALUE;
   private final SimulatedNetwork network;
-  private final WatermarkRegistry watermarks = new WatermarkRegistry();
+  private final WatermarkRegistry watermarks = new WatermarkRegistry(this::findServingLeader);
   private final List<Observer> observers = new ArrayList<>();
   private final List<PassObserver> passObservers = new ArrayList<>();
   private final List<ReplicaProcess> processes = new ArrayList<>();
   private final Set<MemberName> membersWithOutdatedFile = new HashSet<>();
+  private final Set<MemberName> membersWithoutGroupChanges = new HashSet<>();
   private LeaderCounter leaderCounter = LeaderCounter.NONE;
   private AddedMembers addedMembers = AddedMembers.NONE;
   private int processCount;
@@ -81,6 +82,15 @@ public final class Cluster {
 
   List<MemberName> listAddedMembers(MemberName reader) {
     return membersWithOutdatedFile.contains(reader) ? List.of() : addedMembers.listNames();
+  }
+
+  /** Gives the processes of {@code name} the layout of a cluster that has only this group. */
+  public void removeGroupChanges(MemberName name) {
+    membersWithoutGroupChanges.add(name);
+  }
+
+  boolean isConfiguredAsSingleGroup(MemberName name) {
+    return settings.watermarkTimeoutProbability() == 1 || membersWithoutGroupChanges.contains(name);
   }
 
   /** Tells the other groups the watermark of each running core, as gossip does. */
@@ -242,5 +252,12 @@ public final class Cluster {
 
   boolean skipsBallots() {
     return skipsBallots;
+  }
+
+  private @Nullable MemberName findServingLeader() {
+    return listServingCores().stream()
+        .map(core -> core.getProcess().getMember().name())
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -56,6 +56,7 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
   private @Nullable Replica replica;
   private @Nullable LeaderHint leader;
   private @Nullable ServingSession session;
+  private boolean lacksObservers;
   private @Nullable StandbyHint standby;
   private @Nullable Membership latestMembership;
   private @Nullable ClockAgreement clockAgreement;
@@ -314,17 +315,30 @@ public final class CoreHost implements Receiver, Network, ReplicaListener, Outsi
 
   @Override
   public List<Watermark> listKnownWatermarks() {
-    return cluster.getSettings().watermarkTimeoutProbability() == 1
-        ? List.of()
-        : cluster.getWatermarks().answerFetch().watermarks();
+    return getGroupIdLimit() == 1 ? List.of() : cluster.getWatermarks().listReportedWatermarks();
+  }
+
+  @Override
+  public int getGroupIdLimit() {
+    return cluster.isConfiguredAsSingleGroup(process.getMember().name()) ? 1 : 2;
+  }
+
+  @Override
+  public void recordGroupIdLimit(int limit) {
+    lacksObservers |= limit > getGroupIdLimit();
+  }
+
+  @Override
+  public boolean lacksObservers() {
+    return lacksObservers;
   }
 
   private void askObservers(
       Duration timeout, Supplier<Answers> request, Consumer<Answers> callback) {
     double timeoutProbability = cluster.getSettings().watermarkTimeoutProbability();
     Answers answers;
-    if (timeoutProbability == 1) {
-      answers = Answers.NONE;
+    if (getGroupIdLimit() == 1) {
+      answers = lacksObservers ? WatermarkRegistry.NO_QUORUM : Answers.NONE;
     } else {
       answers = random.drawChance(timeoutProbability) ? WatermarkRegistry.NO_QUORUM : request.get();
     }

@@ -9,6 +9,8 @@ import io.rejoindb.consensus.port.OutsideWatermarks.Answers;
 import io.rejoindb.topology.GroupWatermark;
 import io.rejoindb.topology.WatermarkTable;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Stands for the observers in other groups, which remember this group's committed positions. */
 public final class WatermarkRegistry {
@@ -21,10 +23,19 @@ public final class WatermarkRegistry {
   /** The contents of the table, which every pass of a core reads. */
   private List<Watermark> currentWatermarks = List.of();
 
+  private final Supplier<@Nullable MemberName> servingLeaderSupplier;
+  private boolean hearsLeaders;
   private boolean reachable = true;
   private boolean isMinoritySilent;
 
-  WatermarkRegistry() {}
+  WatermarkRegistry(Supplier<@Nullable MemberName> servingLeaderSupplier) {
+    this.servingLeaderSupplier = servingLeaderSupplier;
+  }
+
+  /** Lets the observers hear a serving leader on either side of a partition. */
+  public void connectLeaders() {
+    hearsLeaders = true;
+  }
 
   public void setReachable(boolean reachable) {
     this.reachable = reachable;
@@ -39,8 +50,17 @@ public final class WatermarkRegistry {
     return isMinoritySilent;
   }
 
+  List<Watermark> listReportedWatermarks() {
+    return reachable ? listWatermarks() : List.of();
+  }
+
   Answers answerFetch() {
-    return reachable ? new Answers(listWatermarks(), List.of()) : NO_QUORUM;
+    if (!reachable) {
+      return NO_QUORUM;
+    }
+    MemberName leader = hearsLeaders ? servingLeaderSupplier.get() : null;
+    return new Answers(
+        listWatermarks(), leader == null ? List.of() : NO_QUORUM.awaitedObservers(), leader);
   }
 
   Answers answerSync(Watermark watermark) {

@@ -14,6 +14,7 @@ import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Traces with names that {@code replace-member} has retired or added. */
 final class ReplacementScenarios {
@@ -84,6 +85,36 @@ final class ReplacementScenarios {
         .map(group.scheduler()::getProcess)
         .forEach(process -> process.crash(ExitCause.KILLED));
     script.restart("C");
+  }
+
+  /**
+   * In a single group, N replaces A, whose machine then boots once beside the group. After a power
+   * cut, A starts on that volume, and B and C on copies from before the replacement.
+   */
+  static void startMarkedRetiredMember(Script script) {
+    Group group = script.getGroup();
+    group.cluster().setAddedMembers(AddedMembers.NONE);
+    Stream.of("A", "B", "C", "N").map(MemberName::new).forEach(group.cluster()::removeGroupChanges);
+    script.transferLeadership("C");
+    var copies = script.copyVolumes("BC");
+    ReplicaProcess retired = replaceMember(script, "A", "N");
+    var retiredVolume = Map.of(retired.getMember(), retired.getVolume());
+    script.startOn(retiredVolume);
+    script.settle();
+    group.scheduler().getProcess(retired.getMember()).crash(ExitCause.KILLED);
+    script.requireWrite();
+    var originals = script.getVolumes("NBC");
+    script.cutPower("NBC");
+    group.checkers().faultBound().tolerateExcess();
+    script.startOn(retiredVolume);
+    script.startOn(copies);
+    script.tryWrite();
+    script.requireRefusal();
+    script.requireObstacleOnAnyMember(RecoveryObstacle.Kind.BEHIND_WATERMARK);
+    script.cutPower("BC");
+    script.startOn(originals);
+    script.requireWrite();
+    group.scheduler().getProcess(retired.getMember()).crash(ExitCause.KILLED);
   }
 
   /** Neither the leader, nor its successor, nor a recovery admits N before the observers answer. */

@@ -62,6 +62,11 @@ public enum Scenario {
   START_RETIRED_MEMBERS_ON_OLD_VOLUMES(3, 0, ReplacementScenarios::startRetiredMembersOnOldVolumes),
   REPLACE_MEMBER_BEFORE_OBSERVERS_ANSWER(
       3, 0, ReplacementScenarios::replaceMemberBeforeObserversAnswer),
+  START_MARKED_RETIRED_MEMBER(3, 0, ReplacementScenarios::startMarkedRetiredMember),
+  RESTORE_ALL_VOLUMES_WITH_OUTDATED_LAYOUTS(
+      3, 0, ObserverScenarios::restoreAllVolumesWithOutdatedLayouts),
+  RECOVER_WITH_OUTDATED_LAYOUTS(3, 0, ObserverScenarios::recoverWithOutdatedLayouts),
+  START_COPIES_BESIDE_IDLE_GROUP(3, 0, ObserverScenarios::startCopiesBesideIdleGroup),
   RECOVER_BEFORE_OTHER_GROUPS(3, 0, ObserverScenarios::recoverBeforeOtherGroups),
   RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS(3, 0, ObserverScenarios::restoreAllVolumesBeforeObservers),
   RESTORE_ALL_VOLUMES_AFTER_SYNC(3, 0, ObserverScenarios::restoreAllVolumesAfterSync),

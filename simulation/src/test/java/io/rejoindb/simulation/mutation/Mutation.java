@@ -230,6 +230,22 @@ enum Mutation {
           "other.report().addedMembers().stream()",
           "evidence.getOwn().report().addedMembers().stream()")),
   REPLACEMENT_IS_NOT_SYNCED(Scenario.START_RETIRED_MEMBERS_ON_OLD_VOLUMES, skipReplacementSync()),
+  RETIRED_VOLUME_IS_NOT_MARKED(
+      Scenario.START_MARKED_RETIRED_MEMBER,
+      new Patch("Fencing", "markIfRetired(supersession.membership());", "")),
+  COORDINATOR_READS_ONLY_OWN_LAYOUT(
+      Scenario.RESTORE_ALL_VOLUMES_WITH_OUTDATED_LAYOUTS,
+      new Patch("consensus.member.DataMember", "observerReports.onReport(report);", "")),
+  OBSERVERS_IGNORE_SERVING_LEADER(
+      Scenario.START_COPIES_BESIDE_IDLE_GROUP,
+      new Patch(
+          "ObserverReports",
+          "= answers.awaitedObservers()",
+          "= answers.servingLeader() != null ? List.of() : answers.awaitedObservers()"),
+      new Patch(
+          "ObserverReports",
+          "answers.hasQuorum()",
+          "answers.hasQuorum() || answers.servingLeader() != null")),
   TIMEOUT_REPLACES_OBSERVERS(
       Scenario.RESTORE_ALL_VOLUMES_BEFORE_OBSERVERS,
       new Patch("ObserverReports", "= answers.awaitedObservers()", "= List.of()"),

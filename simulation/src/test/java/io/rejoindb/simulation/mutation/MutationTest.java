@@ -114,6 +114,7 @@ class MutationTest {
     "RECOVER_BESIDE_BROKEN_LINK_AND_ABSENT_WITNESS, consensus.recovery.Precedence, 'hearsAwaitedMembers(evidence, better)', false",
     "PAUSE_DUPLICATES_IN_TURN, consensus.membership.Admission, '&& !mayExitAsSuperseded(progress, seat)', ''",
     "REPLACE_MEMBER_BEFORE_OBSERVERS_ANSWER, consensus.recovery.RecoveryMembership, || seat.isUnusedDataSeat(), ''",
+    "RECOVER_WITH_OUTDATED_LAYOUTS, consensus.member.DataMember, && !observerReports.needsOtherCoordinator(), ''",
     "DECLARE_ADDED_MEMBER_LOST, consensus.recovery.LossDeclarations, if (seat == null) { return false;, if (seat == null) { return true;",
     "RECOVER_WITH_OLDER_STORES, consensus.replication.ImageFetcher, snapshotNeedsLog |=, snapshotNeedsLog &=",
     "RETURN_TO_SNAPSHOT_AFTER_ROLLING_RESTART, consensus.replication.ImageFetcher, mayHaveLaterRecovery(image) &&, ''",

@@ -26,8 +26,8 @@ class SiteTest {
         .hasSizeGreaterThanOrEqualTo(GROUP_COUNT);
     assertThat(results.get(Phase.ZONE_FAILURE).spreadTimes()).isNotEmpty();
     assertThat(results.get(Phase.MOVES).spreadTimes()).hasSize(288);
-    // Three watermarks a second, three requests and answers every 5 s, and a heartbeat on each
-    // link, but no view.
-    assertThat(results.get(Phase.STEADY).messageCount()).isBetween(42.0, 52.0);
+    // Three watermarks a second, three requests and answers every 5 s, a heartbeat on each link,
+    // and three announcements a second from each leader, but no view.
+    assertThat(results.get(Phase.STEADY).messageCount()).isBetween(48.0, 58.0);
   }
 }
