@@ -84,6 +84,14 @@ public record ArchiveFrame(
                 in.readLong()));
   }
 
+  /** Returns whether a frame at {@code offset}, if there is one, has {@code historyId}. */
+  static boolean hasHistoryId(ByteBuffer bytes, int offset, HistoryId historyId) {
+    int idOffset = offset + HEADER_BYTES + Byte.BYTES;
+    return idOffset <= bytes.limit() - 2 * Long.BYTES
+        && bytes.getLong(idOffset) == historyId.value().getMostSignificantBits()
+        && bytes.getLong(idOffset + Long.BYTES) == historyId.value().getLeastSignificantBits();
+  }
+
   private static void writeContent(Encoder out, ArchiveFrame frame) {
     out.writeByte(FORMAT);
     out.writeUuid(frame.historyId.value());

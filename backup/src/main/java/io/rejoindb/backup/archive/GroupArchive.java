@@ -152,9 +152,13 @@ public record GroupArchive(
     if (!findStartIndex().isAfter(backupIndex)) {
       for (Iterator<String> name = names.reversed().iterator();
           end.timeMillis() == 0 && name.hasNext(); ) {
-        for (ArchiveFrame frame : readSegment(name.next()).frames()) {
+        Segment segment = readSegment(name.next());
+        for (ArchiveFrame frame : segment.frames()) {
           end = end.addFrame(frame);
         }
+        // A replay to this end is then refused, instead of silently omitting those frames.
+        ArchiveFrame unreachable = segment.lastFrameBehindDamage();
+        end = unreachable == null ? end : end.addFrame(unreachable);
       }
       return end;
     }
@@ -286,7 +290,21 @@ public record GroupArchive(
         frames,
         bytes.hasRemaining()
             ? file + " is damaged or incomplete at byte " + bytes.position()
-            : null);
+            : null,
+        findLastFrame(bytes, file));
+  }
+
+  /** Searches the remaining {@code bytes} backwards for a valid frame of this history. */
+  private @Nullable ArchiveFrame findLastFrame(ByteBuffer bytes, Path file) {
+    for (int offset = bytes.limit() - 1; offset > bytes.position(); offset--) {
+      if (ArchiveFrame.hasHistoryId(bytes, offset, historyId)) {
+        ArchiveFrame frame = ArchiveFrame.tryDecode(bytes.duplicate().position(offset), file);
+        if (frame != null) {
+          return frame;
+        }
+      }
+    }
+    return null;
   }
 
   List<String> listFiles(String suffix) throws IOException {

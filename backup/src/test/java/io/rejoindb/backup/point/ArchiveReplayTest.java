@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay of one group's archive is exact or refused. */
@@ -67,16 +69,20 @@ class ArchiveReplayTest {
     assertThat(restoreKeys(5)).containsExactlyInAnyOrder("first", "second");
   }
 
-  @Test
-  void aRebuildCanEndBeforeADamagedSegment() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRebuildCanEndBeforeADamagedSegment(boolean isLastSegment) throws Exception {
     group.restartArchiver();
     group.writeKey("lost", 3).archiveAt(3);
     Path segment =
         group.archive.readSegment(group.archive.listSegmentsFrom(LogIndex.ZERO).getLast()).file();
-    group.restartArchiver();
+    int damagedOffset = Math.toIntExact(Files.size(segment) - 1);
+    if (!isLastSegment) {
+      group.restartArchiver();
+    }
     group.writeKey("later", 4).archiveAt(5);
     byte[] bytes = Files.readAllBytes(segment);
-    bytes[bytes.length - 1] ^= 1;
+    bytes[damagedOffset] ^= 1;
     Files.write(segment, bytes);
     GroupId id = new GroupId(0);
     RestorePoint point = cluster.getPoints().selectGroupEnd(id);
