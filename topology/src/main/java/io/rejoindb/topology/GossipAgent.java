@@ -75,6 +75,7 @@ public final class GossipAgent implements OutsideWatermarks {
   private List<Neighbors.Position> neighbors = List.of();
   private @Nullable ClusterLayout neighborLayout;
   private long tickCount;
+  private long syncNumber;
   private volatile List<MemberName> observersAwaitedBySync = List.of();
 
   private boolean isClosed;
@@ -159,13 +160,21 @@ public final class GossipAgent implements OutsideWatermarks {
 
   @Override
   public void syncWatermark(Watermark watermark, Duration timeout, Consumer<Answers> onSynced) {
-    createRound(
-            watermark,
-            answers -> {
-              observersAwaitedBySync = answers.awaitedObservers();
-              onSynced.accept(answers);
-            })
-        .askQuorum(timeout);
+    long number = ++syncNumber;
+    Consumer<Answers> onFinished =
+        answers -> {
+          observersAwaitedBySync = answers.awaitedObservers();
+          host.schedule(TICK_INTERVAL, () -> clearAwaitedObservers(number));
+          onSynced.accept(answers);
+        };
+    createRound(watermark, onFinished).askQuorum(timeout);
+  }
+
+  /** A leader repeats a failed sync at once, unless nothing waits for it any more. */
+  private void clearAwaitedObservers(long finishedSyncNumber) {
+    if (finishedSyncNumber == syncNumber) {
+      observersAwaitedBySync = List.of();
+    }
   }
 
   /** Returns the observers for which this leader's sync waits. Any thread may call it. */
@@ -355,8 +364,6 @@ public final class GossipAgent implements OutsideWatermarks {
     if (isServing) {
       publishView(status);
       topology.findUnlistedOwner().ifPresent(host::reportUnlistedOwner);
-    } else {
-      observersAwaitedBySync = List.of();
     }
   }
 

@@ -106,14 +106,27 @@ class ObserverOutageTest {
     stopGroup(new GroupId(3));
     setFormat(GroupFormat.V6);
     assertThat(syncWatermark().hasQuorum()).isFalse();
-    assertThat(replicas.getFirst().agent.listObserversAwaitedBySync())
-        .isEqualTo(createLayout(4).getMembers(new GroupId(3)));
 
     setFormat(GroupFormat.V7);
     applyBallotState(
         BallotState.NONE.withLock(new SlotBallot(1, new UUID(0, 1)), GroupList.EMPTY, 0));
 
     assertThat(syncWatermark().hasQuorum()).isFalse();
+  }
+
+  @Test
+  void reportsTheAwaitedObserversUntilASyncIsNotRepeated() throws IOException {
+    startCluster(createLayout(2));
+    stopGroup(new GroupId(1));
+    GossipAgent leader = replicas.getFirst().agent;
+
+    leader.syncWatermark(WATERMARK, TIMEOUT, _ -> {});
+    network.advanceTime(TIMEOUT);
+    assertThat(leader.listObserversAwaitedBySync())
+        .isEqualTo(createLayout(2).getMembers(new GroupId(1)));
+
+    network.advanceTime(Duration.ofSeconds(1));
+    assertThat(leader.listObserversAwaitedBySync()).isEmpty();
   }
 
   @Test
@@ -177,8 +190,7 @@ class ObserverOutageTest {
   }
 
   private void setFormat(GroupFormat format) {
-    List<Seat> seats = createLeaderStatus(replicas.getFirst()).servedSeats();
-    replicas.getFirst().status = new OwnStatus(null, Term.ZERO, seats, Set.of(), format);
+    replicas.getFirst().status = new OwnStatus(null, Term.ZERO, List.of(), Set.of(), format);
   }
 
   /** Starts all replicas, and completes a ballot with its sync. */
