@@ -774,3 +774,7 @@ The 400 ms stay. During the check, disks take at most 20 ms. A round that fails 
 - `GossipTest.answersWatermarkAfterColdRestartOfEveryProcess` polls with a short timeout, since a fetch beside a serving leader has no quorum.
 - `OutdatedGroupChangesTest.memberWithTheCurrentFileJoinsNoRecoveryWithoutObservers` requires the wait and then the refusal, instead of a minute without a leader. It and the other former expected failures here wait for the usual timeout.
 - `SlotMapConfirmerTest.confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader` also gives the leader's gossip its ownership, as a server does.
+
+## The flag of a stepped clock
+
+The mutants of `ClockMutationTest` that use a scenario also omit that flag, as a peer of release 0.3.0 does. It would otherwise hide three of them.

@@ -1,4 +1,4 @@
-# A held clock step is followed if the only running voter pauses in the recovery
+# A held clock step was followed if the only running voter paused in the recovery
 
 **Found by** an independent test of the core, on real processes.
 
@@ -6,7 +6,9 @@
 
 **Cause.** A steady clock reaches a leader only in the response to an append, and a silent voter is awaited for one election timeout.
 
-**Open.** Nothing was built. Waiting longer for any silent voter would stall all writes after ordinary cold restarts, and only narrow the window.
-A report could say that its sender's steady clock differs from its wall clock. A leader without any steady clock would then refuse time-dependent requests until that member answers.
+**Fix.** A report says whether its sender's wall clock contradicts its steady clock. A leader without any steady clock takes the time as unknown while such a member is not a live voter: time-dependent requests are refused, and others are served. Waiting longer for any silent voter instead would stall all writes after ordinary cold restarts, and only narrow the window.
 
-**Test.** `ClockErrorTest.stepStaysHeldIfTheOnlyRunningVoterMissesTheFirstAppends` is expected to fail.
+**Cost.** A flag in peer protocol 5. If the only member that outlasts a restart has a wrong clock and then dies, those refusals last until it restarts, for at most the absence timeout.
+Release 0.3.0's commands reject a status with an unknown flag, so the status omits the flags of protocol 5.
+
+**Tests.** The scenario `SILENCE_ONLY_STEADY_CLOCK`, and its mutant in `ClockMutationTest`.

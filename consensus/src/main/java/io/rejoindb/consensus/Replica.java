@@ -246,7 +246,7 @@ public final class Replica {
   }
 
   public ReplicaStatus getStatus() {
-    Report report = member.announcer.createReport();
+    Report report = member.announcer.createStatusReport();
     MembershipEntry membership = member.log.findLatestMembership();
     DataMember data = member.data;
     if (data == null) {

@@ -116,6 +116,13 @@ public final class LocalClock {
     return new OffsetRange(offsetMicros, offsetMicros);
   }
 
+  /** Returns whether the wall clock contradicts the steady clock. */
+  public boolean hasStepped() {
+    return steadyOffsetMicros != null
+        && Math.abs(toMicros(runNanos) + steadyOffsetMicros - wallMicros)
+            > SteadyClocks.TOLERANCE_MICROS;
+  }
+
   public void setSteadyClock(long agreedOffsetMicros) {
     steadyOffsetMicros = getUptimeMicros() + agreedOffsetMicros - toMicros(runNanos);
   }

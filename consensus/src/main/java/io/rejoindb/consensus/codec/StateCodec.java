@@ -127,7 +127,7 @@ public final class StateCodec {
     out.writeList(report.declarations(), StateCodec::writeDeclaration);
     out.writeList(
         report.flags().stream()
-            .filter(flag -> flag != Report.Flag.STOPPING || out.hasFieldsOf(PeerProtocol.V5))
+            .filter(flag -> flag.isInProtocol4() || out.hasFieldsOf(PeerProtocol.V5))
             .toList(),
         Encoder::writeEnum);
     out.writeNullable(report.offer(), StateCodec::writeOffer);

@@ -13,6 +13,7 @@ import io.rejoindb.consensus.port.ReplicaListener;
 import io.rejoindb.consensus.replication.Progress;
 import io.rejoindb.consensus.replication.ProgressTable;
 import io.rejoindb.consensus.state.EventEmitter;
+import io.rejoindb.consensus.state.PeerTable;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,15 @@ public final class ClockQuorum {
   /** A step of the wall clocks counts as correct once it has lasted this many times its size. */
   private static final int STEP_HOLD_FACTOR = 10;
 
+  /** Bounds a step whose size only a silent member knows: ten years. */
+  private static final long MAX_STEP_MICROS = 3_650L * 86_400 * 1_000_000;
+
   private final EventEmitter events;
   private final ReplicaListener listener;
   private final Timing timing;
   private final LocalClock clock;
   private final ProgressTable followers;
+  private final PeerTable peers;
   private long continuousSinceMicros;
   private long nextUpdateMicros;
   private @Nullable Long stepStartMicros;
@@ -43,12 +48,14 @@ public final class ClockQuorum {
       EventEmitter events,
       ReplicaListener listener,
       LocalClock clock,
-      ProgressTable followers) {
+      ProgressTable followers,
+      PeerTable peers) {
     this.events = events;
     this.listener = listener;
     this.timing = timers.getTiming();
     this.clock = clock;
     this.followers = followers;
+    this.peers = peers;
     this.continuousSinceMicros = clock.getContinuousSinceMicros();
     listener.onClockAgreementChanged(null);
   }
@@ -90,7 +97,11 @@ public final class ClockQuorum {
     boolean awaitsSteadyClock = steadyClocks.isEmpty() && voters.isAnswerPending();
     if (offsets != null && !awaitsSteadyClock) {
       SteadyClocks.Step step = steadyClocks.findStep(offsets);
-      if (step == null || (offsets.isExact() && isHeld(step) && hasLasted(step))) {
+      if (steadyClocks.isEmpty() && awaitsSteppedMember()) {
+        agreedOffsets =
+            new OffsetRange(
+                offsets.minMicros() - MAX_STEP_MICROS, offsets.maxMicros() + MAX_STEP_MICROS);
+      } else if (step == null || (offsets.isExact() && isHeld(step) && hasLasted(step))) {
         followWallClocks(offsets, voters.getMedianOffset());
       } else if (voters.isAnswerPending()) {
         agreedOffsets = null;
@@ -100,6 +111,16 @@ public final class ClockQuorum {
     }
     listener.onClockAgreementChanged(
         agreedOffsets == null ? null : clock.createAgreement(agreedOffsets));
+  }
+
+  /**
+   * Returns whether a member that is no live voter has reported a step, within the absence timeout.
+   * It may be the only process that has outlasted a restart of the group.
+   */
+  private boolean awaitsSteppedMember() {
+    return followers.getMembership().seats().stream()
+        .filter(seat -> !followers.isSelf(seat))
+        .anyMatch(seat -> peers.hasReportedStep(seat.name()));
   }
 
   /** A step to another time starts a new hold. */

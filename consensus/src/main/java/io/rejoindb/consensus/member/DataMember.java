@@ -344,6 +344,9 @@ public final class DataMember implements MemberBehavior {
     if (!applier.isLagging()) {
       flags.add(Report.Flag.WARM);
     }
+    if (clock.hasStepped()) {
+      flags.add(Report.Flag.CLOCK_STEPPED);
+    }
   }
 
   private Leader createLeader() {
@@ -398,7 +401,8 @@ public final class DataMember implements MemberBehavior {
                 shared.ports().network()),
             observerSync::ensureSynced),
         new Handover(timers, shared.messenger(), shared.events(), log, selector),
-        new ClockQuorum(timers, shared.events(), shared.ports().listener(), clock, followers));
+        new ClockQuorum(
+            timers, shared.events(), shared.ports().listener(), clock, followers, shared.peers()));
   }
 
   boolean isReadStalled() {

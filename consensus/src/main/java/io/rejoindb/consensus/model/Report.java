@@ -83,7 +83,14 @@ public record Report(
     /** It would serve at once as the leader, because its store does not lag behind its log. */
     WARM,
     /** It waits in its shutdown barrier. Never before peer protocol 5. */
-    STOPPING
+    STOPPING,
+    /** Its wall clock differs from its steady clock. Never before peer protocol 5. */
+    CLOCK_STEPPED;
+
+    /** Returns whether the peers and commands of release 0.3.0 can parse this flag. */
+    public boolean isInProtocol4() {
+      return compareTo(WARM) <= 0;
+    }
   }
 
   public Report {

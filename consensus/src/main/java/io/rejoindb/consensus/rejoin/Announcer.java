@@ -24,6 +24,7 @@ import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,15 @@ public final class Announcer {
    * forced.
    */
   public Report createReport() {
+    return createReport(_ -> true);
+  }
+
+  /** Omits the flags for which an earlier release's commands would reject the whole status. */
+  public Report createStatusReport() {
+    return createReport(Report.Flag::isInProtocol4);
+  }
+
+  private Report createReport(Predicate<Report.Flag> isIncluded) {
     Set<Report.Flag> flags = EnumSet.noneOf(Report.Flag.class);
     if (admissionState.isProven()) {
       flags.add(Report.Flag.PROVEN);
@@ -103,6 +113,7 @@ public final class Announcer {
       flags.add(Report.Flag.STALLED);
     }
     addRoleFlags.accept(flags);
+    flags.removeIf(isIncluded.negate());
     DurableState durable = state.getDurable();
     BootstrapPlan plan = durable.plan();
     Peer leader = leaderContact.findLeader();

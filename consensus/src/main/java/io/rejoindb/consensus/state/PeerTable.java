@@ -50,6 +50,7 @@ public final class PeerTable {
   /** For each name, the report with the latest join position among the disconnected processes. */
   private final Map<MemberName, Report> departedReports = new HashMap<>();
 
+  private final Map<MemberName, Long> stepReportTimes = new HashMap<>();
   private final Map<MemberName, Generation> goneGenerations = new HashMap<>();
 
   public PeerTable(Timers timers, Timing timing) {
@@ -110,6 +111,11 @@ public final class PeerTable {
     }
     connection.announcementSequence = announcement.sequence();
     connection.report = announcement.report();
+    if (connection.report.has(Report.Flag.CLOCK_STEPPED)) {
+      stepReportTimes.put(peer.name(), timers.now());
+    } else {
+      stepReportTimes.remove(peer.name());
+    }
     if (connection.startTime == Timers.MIN_TIME) {
       connection.startTime = timers.now() - announcement.uptimeNanos();
     }
@@ -144,6 +150,12 @@ public final class PeerTable {
             Stream.ofNullable(departedReports.get(seat.name())))
         .filter(report -> seat.isHeldBy(report.generation()))
         .findFirst();
+  }
+
+  /** Returns whether the last report of {@code name}, within the absence timeout, had a step. */
+  public boolean hasReportedStep(MemberName name) {
+    Long reportTime = stepReportTimes.get(name);
+    return reportTime != null && timers.now() - reportTime < timing.absenceTimeout();
   }
 
   /** Returns the reports of the processes heard from recently, donors included. */

@@ -5,7 +5,9 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.PassObserver;
 import io.rejoindb.simulation.host.ReplicaProcess;
@@ -86,6 +88,24 @@ final class ClockScenarios {
     script.requireConvergence();
     script.settle();
     script.check("the time is exact", hasExactTime(script));
+  }
+
+  /** The only member that outlasts a restart reports for the recovery, and gets no append. */
+  static void silenceOnlySteadyClock(Script script) {
+    script.activateLatestFormat();
+    setSkew(script, "ABCDEW", HOUR);
+    script.cutPower("ABCD");
+    MemberName survivor = script.listProcesses("E").getFirst().getMember().name();
+    script.dropMessages((_, recipient, message) ->
+        message instanceof Message.Append && recipient.name().equals(survivor));
+    script.restart("ABCD");
+    script.listProcesses("ABCD").forEach(process -> process.getClocks().setWallSkew(HOUR));
+    script.getGroup().environment().loop().runFor(5 * SECOND);
+    script.requireWrite();
+    script.heal();
+    script.requireConvergence();
+    setSkew(script, "ABCDEW", 0);
+    script.check("the time is exact again", hasExactTime(script));
   }
 
   /** The correction of a long step overshoots, by less than a tenth of that step's duration. */

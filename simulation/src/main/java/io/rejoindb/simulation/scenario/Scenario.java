@@ -129,6 +129,7 @@ public enum Scenario {
   STEP_ALL_CLOCKS(5, 1, ClockScenarios::stepAllClocks),
   OVERSHOOT_CLOCK_CORRECTION(5, 1, ClockScenarios::overshootCorrection),
   SUSPEND_ONE_MEMBER_DURING_RESTART(5, 1, ClockScenarios::suspendOneMemberDuringRestart),
+  SILENCE_ONLY_STEADY_CLOCK(5, 1, ClockScenarios::silenceOnlySteadyClock),
   SUSPEND_ALL_MEMBERS(5, 1, ClockScenarios::suspendAllMembers),
   ELECT_ONLY_HOLDER_WITH_WRONG_CLOCK(3, 0, ClockScenarios::electOnlyHolderWithWrongClock),
   RESTART_TWO_BESIDE_HUNG_VOTER(5, 1, HungDiskScenarios::restartTwoBesideHungVoter),

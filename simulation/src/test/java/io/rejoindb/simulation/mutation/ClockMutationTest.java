@@ -85,6 +85,7 @@ class ClockMutationTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "a step inherits the previous one's hold, ClockQuorum, && isHeld(step), OVERSHOOT_CLOCK_CORRECTION, KeysNeverExpireEarly",
+    "a silent member's step is followed, member.DataMember, flags.add(Report.Flag.CLOCK_STEPPED);, SILENCE_ONLY_STEADY_CLOCK, KeysNeverExpireEarly",
     "a steady clock omits a suspension, LocalClock, + suspendedNanos, SUSPEND_ONE_MEMBER_DURING_RESTART, Script",
   })
   void scenarioFailsWithoutItsRule(
@@ -98,14 +99,17 @@ class ClockMutationTest {
   }
 
   private boolean isViolated(Patch patch, String scenario, String invariant) throws Exception {
-    // The steady clocks hide some mutants, but not after a cold restart or beside an earlier
+    // The steady clocks and their flag hide some mutants, but not after a cold restart or beside an
+    // earlier
     // release.
     Patch ignoreSteadyClocks = new Patch("SteadyClocks", "ranges.add(offsets);", "");
+    Patch omitStepFlag =
+        new Patch("member.DataMember", "flags.add(Report.Flag.CLOCK_STEPPED);", "");
     var runner =
         MutantLoader.loadRunner(
             scenario.equals("STEP_ALL_CLOCKS")
-                ? List.of(patch)
-                : List.of(patch, ignoreSteadyClocks),
+                ? List.of(patch, omitStepFlag)
+                : List.of(patch, omitStepFlag, ignoreSteadyClocks),
             classDirectory);
     return SeedSearch.hasMatch(
         MAX_SEED_COUNT, seed -> runner.apply(scenario, seed).equals(invariant));

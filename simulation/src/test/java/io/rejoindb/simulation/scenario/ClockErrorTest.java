@@ -5,15 +5,12 @@ import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.AgreedTime;
 import io.rejoindb.simulation.control.Group;
-import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
-import io.rejoindb.simulation.kernel.Violation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -64,29 +61,6 @@ class ClockErrorTest {
     leader.advanceClock(JUMP);
 
     assertTimeIsNotAhead();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A steady clock reaches a new leader only in the response to an append",
-      withExceptions = {AssertionError.class, Violation.class})
-  void stepStaysHeldIfTheOnlyRunningVoterMissesTheFirstAppends() {
-    long skew = 3_600 * SECOND;
-    script.listProcesses("ABCDE").forEach(process -> process.getClocks().setWallSkew(skew));
-    script.settle();
-    script.cutPower("ABCD");
-    script.dropMessages((_, recipient, message) ->
-        message instanceof Message.Append
-            && recipient.name().equals(script.listProcesses("E").getFirst().getMember().name()));
-    script.restart("ABCD");
-    script.listProcesses("ABCD").forEach(process -> process.getClocks().setWallSkew(skew));
-
-    environment.loop().runFor(2 * SECOND);
-
-    assertThat(script.getGroup().cluster().listServingCores())
-        .singleElement()
-        .extracting(CoreHost::findAgreedTime)
-        .matches(time -> time == null || !time.isExact());
   }
 
   private void assertTimeIsNotAhead() {
