@@ -246,6 +246,12 @@ final class MessageReader {
     return reply instanceof Reply.SimpleError error && error.code().equals(code);
   }
 
+  /** Release 0.3.0 refuses a batch of over 8 MiB for ever. The engine reports that as a cause. */
+  private static boolean isBatchTooLarge(Reply reply) {
+    return reply instanceof Reply.SimpleError error
+        && error.message().contains("no memory is left for a reply of this size");
+  }
+
   private static byte[][] encodeStart(int slot, int groupId) {
     return encodeCommand("START", slot, groupId, encodeWord(0));
   }
@@ -335,7 +341,7 @@ final class MessageReader {
       if (isRemoved && isDrained) {
         engine.removeWaiter(wakeId);
         readersByGroup.remove(groupId);
-      } else if (isRemoved || hasCode(reply, MessageBatch.GAP_CODE)) {
+      } else if (isRemoved || hasCode(reply, MessageBatch.GAP_CODE) || isBatchTooLarge(reply)) {
         listener.onGap();
       } else if (reply instanceof Reply.SimpleError) {
         // A ballot may give its slots to another group while it is down.

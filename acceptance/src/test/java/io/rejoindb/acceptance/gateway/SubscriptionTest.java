@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
+import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.config.AccessRole;
 import io.rejoindb.config.ClusterConfig;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.Secrets;
 import io.rejoindb.consensus.model.GroupId;
+import io.rejoindb.resp.Reply;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
 import java.io.IOException;
@@ -69,6 +71,24 @@ class SubscriptionTest {
     assertThat(outsider.sendPipeline(script + "a {b}:news", script + "b {b}:0:news"))
         .containsExactly("0", "0");
     assertThat(subscriber.readReply()).isEqualTo("[message, news, script]");
+  }
+
+  @Test
+  void largeTransactionDoesNotStopTheDeliveries() throws Exception {
+    ServerProcess gateway = startCluster().startGateway("--timeout=1m");
+    TextConnection subscriber = connect(gateway);
+    subscriber.call("SUBSCRIBE n");
+    RespConnection publisher = connect(gateway).connection();
+    String script =
+        "local text = string.rep('x', ARGV[2]) for i = 1, ARGV[1] do redis.call('PUBLISH', 'n', text) end";
+
+    assertThat(publisher.call("EVAL", script, "1", "b", "9", "1000000"))
+        .isInstanceOf(Reply.Null.class);
+    for (int count = 0; count < 9; count++) {
+      assertThat(subscriber.readReply()).hasSizeGreaterThan(1_000_000);
+    }
+    publisher.call("PUBLISH", "n", "later");
+    assertThat(subscriber.readReply()).isEqualTo("[message, n, later]");
   }
 
   @Test

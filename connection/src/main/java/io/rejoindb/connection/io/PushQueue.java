@@ -15,6 +15,9 @@ public final class PushQueue {
   /** An element of {@link #messages}, with its spare capacity. */
   private static final int REFERENCE_BYTES = 16;
 
+  /** Holds the messages of the largest transaction, in both encodings. */
+  private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
   private final MemoryAccount account;
   private final Reservation reservation;
   private long backlogBytes;
@@ -41,13 +44,15 @@ public final class PushQueue {
     if (isClosed) {
       return Result.REFUSED;
     }
-    if (!account.isWithinShare(backlogBytes + message.getSizeBytes())
+    long newBacklogBytes = backlogBytes + message.getSizeBytes();
+    if (newBacklogBytes > MAX_BACKLOG_BYTES
+        || !account.isWithinShare(newBacklogBytes)
         || !reservation.tryResize(reservation.getBytes() + REFERENCE_BYTES)) {
       markOverflowed();
       return Result.NEEDS_PASS;
     }
     message.retain(account);
-    backlogBytes += message.getSizeBytes();
+    backlogBytes = newBacklogBytes;
     messages.add(message);
     isEmpty = false;
     return messages.size() == 1 ? Result.NEEDS_PASS : Result.QUEUED;

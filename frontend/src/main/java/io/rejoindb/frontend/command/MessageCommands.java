@@ -10,7 +10,6 @@ import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.connection.command.LocalCommand;
-import io.rejoindb.connection.session.Exchange;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.frontend.cluster.Redirections;
@@ -62,7 +61,8 @@ final class MessageCommands {
           client.markReadingMessages();
           Arguments arguments = new Arguments("rj.messages", words.values());
           if (client.getSessionCheck().hasPassed() || findServingState(client) == null) {
-            return Exchange.ofReply(executeCommand(client, arguments, handler));
+            return new RepeatableRead(
+                client.getConnection(), () -> executeCommand(client, arguments, handler));
           }
           // Only a request has the reader's watermark checked, which shows a rollback.
           return new RecordExchange(

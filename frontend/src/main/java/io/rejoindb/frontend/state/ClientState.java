@@ -221,6 +221,10 @@ public final class ClientState
             PushMessage.ofRouterMessage(Reply.bulk(BlockingCall.WAKE_MESSAGE), Reply.bulk(id)));
   }
 
+  public Connection getConnection() {
+    return connection;
+  }
+
   public FrontendContext getContext() {
     return context;
   }

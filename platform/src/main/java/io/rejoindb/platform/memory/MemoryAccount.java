@@ -32,12 +32,10 @@ public final class MemoryAccount {
     return budget.getSharedAccount().createReservation();
   }
 
-  /** Returns whether an account of this use could now hold {@code bytes} for optional work. */
+  /** Returns whether {@code bytes} are within the allowance and the current share of the pool. */
   public boolean isWithinShare(long bytes) {
     long excessBytes = bytes - use.getAllowanceBytes();
-    return excessBytes <= 0
-        || (excessBytes <= use.getMaxOptionalBytes()
-            && excessBytes <= budget.getOptionalShareBytes());
+    return excessBytes <= 0 || excessBytes <= budget.getOptionalShareBytes();
   }
 
   public synchronized boolean exceedsAllowance() {
