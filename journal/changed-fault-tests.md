@@ -778,3 +778,6 @@ The 400 ms stay. During the check, disks take at most 20 ms. A round that fails 
 ## The flag of a stepped clock
 
 The mutants of `ClockMutationTest` that use a scenario also omit that flag, as a peer of release 0.3.0 does. It would otherwise hide three of them.
+## A malformed reply instead of an eviction
+
+The server now [ends a stalled pipeline](bugs/gateway-pipeline-deadlock.md) with a malformed reply before it evicts the connection. The simulated client accepts that reply only from a process that has counted an eviction, and treats it like that close.

@@ -278,7 +278,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
   @Override
   public void closeIfStalled() {
     if (stallMonitor.checkConnection(loop.getNanos() - lastProgressNanos)) {
-      if (!reader.tryRefuseTransaction() && !(reader.hasInput() && tryAbortPipeline())) {
+      if (reader.tryRefuseTransaction()) {
+        return;
+      }
+      if (reader.hasInput() && tryAbortPipeline()) {
+        loop.getMetrics().addCount(ConnectionCounter.CONNECTIONS_EVICTED, 1);
+      } else {
         evict();
       }
     } else if (session.isPasswordRevoked()) {
@@ -375,7 +380,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter
     if (!burst.hasPipelineWrite() || session.isQuitting() || blocker.isBlocking()) {
       return false;
     }
-    loop.getMetrics().addCount(ConnectionCounter.CONNECTIONS_ABORTED, 1);
     Exchange exchange = Exchange.ofReply(MalformedReply.INSTANCE);
     exchange.admit(session, loop.getNanos(), session.getMemory().requests().createReservation());
     writer.addExchange(exchange);

@@ -10,6 +10,7 @@ import io.rejoindb.consensus.model.Watermark;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.ReplyDecoder;
 import io.rejoindb.resp.RespEncoder;
+import io.rejoindb.resp.RespProtocolException;
 import io.rejoindb.simulation.history.ConnectionHistory;
 import io.rejoindb.simulation.history.HistoryChecker;
 import io.rejoindb.simulation.history.Operation;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's end of a connection. It speaks RESP3, and passes all it sends and receives to the
@@ -219,12 +221,26 @@ final class ClientConnection implements SimulatedChannel.RemoteEnd {
   private void readReplies() {
     isReadScheduled = false;
     ByteBuf bytes = channel.takeSentBytes();
-    for (Reply reply; !isClosed && (reply = decoder.decode(bytes)) != null; ) {
+    for (Reply reply; !isClosed && (reply = decodeReply(bytes)) != null; ) {
       if (handshakeReplyCount > 0) {
         handshakeReplyCount--;
       } else {
         addReply(reply);
       }
+    }
+  }
+
+  /** A server may end a stalled pipeline with a malformed reply, wherever it may evict it. */
+  private @Nullable Reply decodeReply(ByteBuf bytes) {
+    try {
+      return decoder.decode(bytes);
+    } catch (RespProtocolException failure) {
+      if (!host.hasEvictedConnection()
+          || !String.valueOf(failure.getMessage()).endsWith("byte " + (int) 'N')) {
+        throw failure;
+      }
+      close();
+      return null;
     }
   }
 

@@ -206,7 +206,7 @@ public final class ServingHost implements LocalReplica {
 
   /** Fails the run unless the frontend has had a reason to close a connection. */
   public void checkClosedConnection() {
-    if (frontend.getMetrics().getCount(ConnectionCounter.CONNECTIONS_EVICTED) > 0) {
+    if (hasEvictedConnection()) {
       environment.counters().increment(ServingPath.CONNECTION_EVICTED);
     } else if (!isDraining
         && frontend.getMetrics().getCount(ConnectionCounter.CONNECTIONS_ABORTED) == 0
@@ -214,6 +214,10 @@ public final class ServingHost implements LocalReplica {
       throw new Violation(
           "EveryRequestIsAnswered", process + " closes a connection without a reason");
     }
+  }
+
+  public boolean hasEvictedConnection() {
+    return frontend.getMetrics().getCount(ConnectionCounter.CONNECTIONS_EVICTED) > 0;
   }
 
   /** Returns whether no connection, reserved memory or snapshot is left. */
