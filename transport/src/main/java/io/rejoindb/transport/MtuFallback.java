@@ -10,8 +10,7 @@ import java.util.Map;
 
 /**
  * Detects a path that drops large packets without an ICMP error, from which Linux does not recover
- * by default. On such a path a connection stalls, and the next one opens and stalls again. During a
- * partition, the next one does not open.
+ * by default. On such a path a connection stalls while small packets still arrive, or the next one opens and stalls again. During a partition, neither happens.
  *
  * <p>Confined to the transport's event loop.
  */
@@ -37,10 +36,10 @@ final class MtuFallback {
    * Records that a connection to {@code host}, which opened at {@code openNanos}, keeps
    * retransmitting. Returns whether that shows a black hole.
    */
-  boolean recordStall(InetAddress host, long openNanos, long nowNanos) {
+  boolean recordStall(InetAddress host, long openNanos, boolean isReceiving, long nowNanos) {
     stallNanosByHost.values().removeIf(nanos -> nowNanos - nanos > MAX_STALL_INTERVAL.toNanos());
     Long earlierNanos = stallNanosByHost.putIfAbsent(host, nowNanos);
-    if (earlierNanos == null || openNanos - earlierNanos <= 0) {
+    if (!isReceiving && (earlierNanos == null || openNanos - earlierNanos <= 0)) {
       return false;
     }
     stallNanosByHost.remove(host);

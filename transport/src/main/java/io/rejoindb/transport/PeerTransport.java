@@ -279,19 +279,19 @@ public final class PeerTransport implements PeerConnector {
         });
   }
 
-  void onStalled(EpollSocketChannel channel, long openNanos) {
+  void onStalled(EpollSocketChannel channel, long openNanos, boolean isReceiving) {
     long nowNanos = System.nanoTime();
     InetAddress host = channel.remoteAddress().getAddress();
     boolean wasActive = mtuFallback.isActive(nowNanos);
-    if (!mtuFallback.recordStall(host, openNanos, nowNanos)) {
-      return;
-    }
-    configureListeners();
+    if (!mtuFallback.recordStall(host, openNanos, isReceiving, nowNanos)) { return; } configureListeners();
+ if (channel.tcpInfo().sndMss() > MtuFallback.SEGMENT_BYTES) {
+ // Its segment size is fixed, and the peer would replace it only after seconds.
+ channel.config().setSoLinger(0); Channels.closeAtOnce(channel); }
     eventLoop.schedule(
         this::configureListeners, MtuFallback.DURATION.toNanos(), TimeUnit.NANOSECONDS);
     if (!wasActive) {
       mtuFallbackListener.accept(
-          "two connections in a row to %s have stalled, as if large packets were dropped; new peer connections use segments of %d bytes for %d minutes"
+          "a connection to %s has stalled although that host is reachable, as if large packets were dropped; new peer connections use segments of %d bytes for %d minutes"
               .formatted(
                   host.getHostAddress(),
                   MtuFallback.SEGMENT_BYTES,

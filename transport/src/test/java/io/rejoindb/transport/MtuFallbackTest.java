@@ -12,26 +12,26 @@ class MtuFallbackTest {
 
   @Test
   void partitionThatStallsAllOpenConnectionsIsNoBlackHole() {
-    assertThat(fallback.recordStall(HOST, 0, 10)).isFalse();
-    assertThat(fallback.recordStall(HOST, 5, 11)).isFalse();
-    assertThat(fallback.recordStall(InetAddress.ofLiteral("127.0.0.3"), 12, 13)).isFalse();
+    assertThat(fallback.recordStall(HOST, 0, false, 10)).isFalse();
+    assertThat(fallback.recordStall(HOST, 5, false, 11)).isFalse();
+    assertThat(fallback.recordStall(InetAddress.ofLiteral("127.0.0.3"), 12, false, 13)).isFalse();
 
     assertThat(fallback.isActive(13)).isFalse();
   }
 
   @Test
   void distantStallsAreUnrelated() {
-    assertThat(fallback.recordStall(HOST, 0, 10)).isFalse();
+    assertThat(fallback.recordStall(HOST, 0, false, 10)).isFalse();
 
-    assertThat(fallback.recordStall(HOST, 20, 11 + MtuFallback.MAX_STALL_INTERVAL.toNanos()))
+    assertThat(fallback.recordStall(HOST, 20, false, 11 + MtuFallback.MAX_STALL_INTERVAL.toNanos()))
         .isFalse();
   }
 
   @Test
   void stallOfTheNextConnectionActivatesItForALimitedTime() {
-    assertThat(fallback.recordStall(HOST, 0, 10)).isFalse();
+    assertThat(fallback.recordStall(HOST, 0, false, 10)).isFalse();
 
-    assertThat(fallback.recordStall(HOST, 20, 30)).isTrue();
+    assertThat(fallback.recordStall(HOST, 20, false, 30)).isTrue();
 
     assertThat(fallback.isActive(30)).isTrue();
     assertThat(fallback.isActive(30 + MtuFallback.DURATION.toNanos())).isFalse();

@@ -110,7 +110,7 @@ class PeerTransportTest {
       assertThat(channel.tcpInfo().sndMss()).isGreaterThan(MtuFallback.SEGMENT_BYTES);
       affected
           .getEventLoop()
-          .submit(() -> affected.getTransport().onStalled(channel, System.nanoTime()))
+          .submit(() -> affected.getTransport().onStalled(channel, System.nanoTime(), false))
           .get();
     }
 
@@ -125,7 +125,18 @@ class PeerTransportTest {
   }
 
   @Test
-  void resolvesHostNames() throws Exception {
+  void replacesAConnectionThatStallsWhileItReceives() throws Exception {
+    TestProcess affected = startProcess(Options.createDefault("a"));
+    Address address = startProcess(Options.createDefault("b")).getInfo().address();
+    var stalled = (EpollSocketChannel) connect(affected, "b", address);
+
+    affected.getEventLoop().submit(() -> affected.getTransport().onStalled(stalled, System.nanoTime(), true)).get();
+
+    assertThat(stalled.isOpen()).isFalse();
+    assertThat(((EpollSocketChannel) connect(affected, "b", address)).tcpInfo().sndMss()).isLessThanOrEqualTo(MtuFallback.SEGMENT_BYTES);
+  }
+
+  @Test void resolvesHostNames() throws Exception {
     TestProcess acceptor = startProcess(Options.createDefault("a"));
     Address named = new Address("localhost", acceptor.getInfo().address().port());
 
