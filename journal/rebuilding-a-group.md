@@ -90,6 +90,6 @@ Neither changes a quorum, a vote or a recovery, and a wrong join position can on
 
 **Cost.** If a replacement's machine dies silently, and the scheduler starts the old volume at another address, that waits until the seat is `ABSENT`: 5 minutes while the group has a spare voter, and 3 s otherwise.
 
-A machine that returns erased, or whose replacement started on a copy of its volume, shows only [by its address](bugs/returning-machine-evicts-replacement.md). That has limits, so the controller still chooses new names.
+A machine that returns erased shows only [by its address](bugs/returning-machine-evicts-replacement.md). That has limits, so the controller still chooses new names.
 
 `ReturningMachineScenarios` has six scenarios, and `MutationTest` five mutants. `RejoinTest` boots the old replica and the old witness on real processes.

@@ -18,6 +18,9 @@ A partition stalls only the connections that are open, so it does not trigger th
 **Result.** Six processes in a network namespace, with packets of over 1,400 bytes dropped to and from the last leader, once each: no write in 30 s before, and writes 17 s after the kill with the fallback. The restarts took 5 s of that.
 The first runs recovered late or not at all. The loopback device passed unsegmented packets to the filter, which dropped them whatever the segment size; `gso_max_segs 1` corrected the test for both builds.
 
+That took 16 and 26 s in later runs, since each stalled connection lasted until the peer replaced it, after 4 s. A connection that stalls while the peer's data still arrives now starts the fallback at once, and is closed.
+Writes were then out for 12.4, 10.2 and 8.6 s, on the JVM and a contended machine, with the stops and starts. A one-way partition or heavy loss can now start the fallback too, which costs one reconnection and small segments.
+
 **Open.** `status` [names the coordinator](../process-faults.md), but the outage remains if no entry arrives at any size.
 In the simulator, a coordinator whose heartbeats still arrive leads without a commit, for the 40 s that were observed. Its recovery does not repeat, but `status` names a leader without a commit, and gives the same advice (`GroupAnalysisTest.namesALeaderThatHasNotCommitted`).
 Sending the entries inside reports would add nothing to small segments: both use one TCP connection, so a path that delivers reports of some size delivers entries in segments of that size.

@@ -14,8 +14,10 @@
 
 The first version also gave the holder 30 s to restart beside a volume that had joined earlier. That delayed a deliberate restart on the old volume, and is needless there, since the join position returns the seat.
 
-**Cost.** A field of the seat, in format 7. A member that is moved back to its former address while its predecessor runs waits for the address file, or until 30 s after that process has ended.
+It also covered the original of a copy. Two tests of `DuplicateProcessTest` then failed: they require that clones at two alternating addresses displace each other before any address is published, which is the same state. Those tests stand, so the rule now covers only new volumes.
 
-**What remains.** A seat records one former address. The machine still takes the seat after a second move, under a leader with an outdated address file, or if the replacement is down when it boots or stays down for 30 s.
+**Cost.** A field of the seat, in format 7. A member that is moved back to its former address, on an empty volume, while its predecessor runs waits for the address file, or until 30 s after that process has ended.
 
-**Tests.** `ReturningVolumeTest.machineAtTheFormerAddressDoesNotEvictItsReplacement`, and in `ControllerSimulationTest`, `erasedMachineDoesNotEvictAReplacementOfTheSameName`. `ReturningVolumeTest.machineDoesNotEvictItsSecondReplacement` is expected to fail.
+**What remains.** The original of a copy takes the seat. A seat records one former address, so an erased machine still takes the seat after a second move, under a leader with an outdated address file, or if the replacement is down when it boots or stays down for 30 s.
+
+**Tests.** `ReturningVolumeTest.erasedMachineDoesNotEvictItsReplacement`, and in `ControllerSimulationTest`, `erasedMachineDoesNotEvictAReplacementOfTheSameName`. Two tests of `ReturningVolumeTest` are expected to fail.

@@ -26,8 +26,8 @@ public final class DeadConnectionDetector {
   /** With Linux's minimum retransmission timeout, these take 1.4 s. */
   private static final int STALL_RETRANSMIT_COUNT = 3;
 
- /** Less than those 1.4 s, so a packet within it has arrived during the stall. */
- private static final int MAX_RECEIVE_GAP_MILLIS = 1000;
+  /** Less than those 1.4 s, so a packet within it has arrived during the stall. */
+  private static final int MAX_RECEIVE_GAP_MILLIS = 1000;
 
   /** Is told at each check of a connection that keeps retransmitting one segment. */
   interface StallListener {
@@ -108,7 +108,8 @@ public final class DeadConnectionDetector {
     Map.copyOf(openNanosByChannel)
         .forEach((channel, openNanos) -> {
           if (channel.isActive() && channel.tcpInfo().retransmits() >= STALL_RETRANSMIT_COUNT) {
-            stallListener.onStalled(channel, openNanos, channel.tcpInfo().lastAckRecv() < MAX_RECEIVE_GAP_MILLIS);
+            stallListener.onStalled(
+                channel, openNanos, channel.tcpInfo().lastDataRecv() < MAX_RECEIVE_GAP_MILLIS);
           }
           closeIfDead(channel, timeout);
         });

@@ -10,7 +10,8 @@ import java.util.Map;
 
 /**
  * Detects a path that drops large packets without an ICMP error, from which Linux does not recover
- * by default. On such a path a connection stalls while small packets still arrive, or the next one opens and stalls again. During a partition, neither happens.
+ * by default. On such a path a connection stalls while small packets still arrive, or the next one
+ * opens and stalls again. During a partition, neither happens.
  *
  * <p>Confined to the transport's event loop.
  */

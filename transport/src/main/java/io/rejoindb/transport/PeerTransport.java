@@ -283,10 +283,15 @@ public final class PeerTransport implements PeerConnector {
     long nowNanos = System.nanoTime();
     InetAddress host = channel.remoteAddress().getAddress();
     boolean wasActive = mtuFallback.isActive(nowNanos);
-    if (!mtuFallback.recordStall(host, openNanos, isReceiving, nowNanos)) { return; } configureListeners();
- if (channel.tcpInfo().sndMss() > MtuFallback.SEGMENT_BYTES) {
- // Its segment size is fixed, and the peer would replace it only after seconds.
- channel.config().setSoLinger(0); Channels.closeAtOnce(channel); }
+    if (!mtuFallback.recordStall(host, openNanos, isReceiving, nowNanos)) {
+      return;
+    }
+    configureListeners();
+    if (channel.tcpInfo().sndMss() > MtuFallback.SEGMENT_BYTES) {
+      // Its segment size is fixed, and the peer would replace it only after seconds.
+      channel.config().setSoLinger(0);
+      Channels.closeAtOnce(channel);
+    }
     eventLoop.schedule(
         this::configureListeners, MtuFallback.DURATION.toNanos(), TimeUnit.NANOSECONDS);
     if (!wasActive) {

@@ -130,13 +130,18 @@ class PeerTransportTest {
     Address address = startProcess(Options.createDefault("b")).getInfo().address();
     var stalled = (EpollSocketChannel) connect(affected, "b", address);
 
-    affected.getEventLoop().submit(() -> affected.getTransport().onStalled(stalled, System.nanoTime(), true)).get();
+    affected
+        .getEventLoop()
+        .submit(() -> affected.getTransport().onStalled(stalled, System.nanoTime(), true))
+        .get();
 
     assertThat(stalled.isOpen()).isFalse();
-    assertThat(((EpollSocketChannel) connect(affected, "b", address)).tcpInfo().sndMss()).isLessThanOrEqualTo(MtuFallback.SEGMENT_BYTES);
+    assertThat(((EpollSocketChannel) connect(affected, "b", address)).tcpInfo().sndMss())
+        .isLessThanOrEqualTo(MtuFallback.SEGMENT_BYTES);
   }
 
-  @Test void resolvesHostNames() throws Exception {
+  @Test
+  void resolvesHostNames() throws Exception {
     TestProcess acceptor = startProcess(Options.createDefault("a"));
     Address named = new Address("localhost", acceptor.getInfo().address().port());
 

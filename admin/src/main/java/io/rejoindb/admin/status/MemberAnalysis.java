@@ -96,7 +96,9 @@ final class MemberAnalysis {
     if (process.snapshotCopy() != null && !report.has(Report.Flag.PROVEN)) {
       return new Verdict(
           seat.isHeldBy(report.generation()) ? MemberState.LEARNER : MemberState.UNPROVEN,
-          explainCopy(process.snapshotCopy()));
+          report.has(Report.Flag.STALLED)
+              ? "It is copying a snapshot, but a write to its volume does not complete. Check its disk and free space."
+              : explainCopy(process.snapshotCopy()));
     }
     if (!seat.isHeldBy(report.generation())) {
       return new Verdict(MemberState.UNPROVEN, explainUnadmitted(seat, observation, report));
@@ -203,7 +205,7 @@ final class MemberAnalysis {
 
   private String explainFollower(Seat seat, Report report) {
     if (report.has(Report.Flag.STALLED)) {
-      return "Proven, but a write to its volume does not complete. Check its disk and free space.";
+      return "Proven, but a read from or a write to its volume does not complete. Check its disk and free space.";
     }
     if (report.has(Report.Flag.LEAVING)) {
       return "Proven, and shutting down.";

@@ -22,7 +22,7 @@ import java.util.Objects;
 
 /**
  * Keeps a returning machine from evicting its replacement: a volume that joined the group earlier
- * than the holder's does not take the seat while that process may run. Nor does a process at an
+ * than the holder's does not take the seat while that process may run. Nor does an erased one at an
  * address that the member has left. This only delays admissions and ends processes that hold no
  * seat, so safety does not depend on it.
  */
@@ -67,12 +67,14 @@ public final class ReplacedVolumes {
     }
     return hasJoinedEarlier(report, seat)
         ? !hasHolderEnded(seat, report)
-        : isAtAbandonedAddress(report, seat) && mayHolderRun(newcomer, seat);
+        : isNewVolume(report, seat)
+            && isAtAbandonedAddress(report, seat)
+            && mayHolderRun(newcomer, seat);
   }
 
   /**
    * Returns whether the member has moved away from the machine of {@code newcomer}, and the address
-   * file or DNS has followed it. That also shows an erased volume, and the original of a copy.
+   * file or DNS has followed it.
    */
   private boolean isAtAbandonedAddress(Report newcomer, Seat seat) {
     if (Objects.equals(newcomer.address(), seat.address())) {
@@ -84,6 +86,12 @@ public final class ReplacedVolumes {
             .findListedAddress(seat.name())
             .filter(listed -> listed.equals(seat.address()))
             .isPresent();
+  }
+
+  /** Copies of one volume displace each other instead, at growing intervals. */
+  private boolean isNewVolume(Report newcomer, Seat seat) {
+    return newcomer.history() == null
+        || newcomer.joinPosition().isAfter(getHolderJoinPosition(seat));
   }
 
   private boolean hasJoinedEarlier(Report newcomer, Seat seat) {

@@ -9,6 +9,7 @@ import io.rejoindb.simulation.control.GroupRebuilder;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.host.Member;
 import io.rejoindb.simulation.host.SimulatedVolume;
+import io.rejoindb.simulation.kernel.EventLoop;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,24 @@ final class RebuildScenarios {
     replaceVolumes(script, "ABC");
     script.requireRefusal();
     rebuildGroup(script);
+  }
+
+  /** The disk of C hangs while it has a history, but no log yet. */
+  static void rebuildBesideHungCopy(Script script) {
+    script.cutPower("C");
+    script.startEmpty("C");
+    script.listProcesses("C").getFirst().setImageDelay(60 * EventLoop.SECOND);
+    script.requireEvent(ReplicaEvent.Kind.SNAPSHOT_FETCH_STARTED);
+    script.settle();
+    script.setDisksHung("C", true);
+    script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+    replaceVolumes(script, "AB");
+    script.requireRefusal();
+    requestBaseLog(script, "A");
+    script.check(
+        "A creates a base log", script.countEvents(ReplicaEvent.Kind.BASE_LOG_CREATED) == 1);
+    replaceVolumes(script, "C");
+    script.getGroup().operator().forceRecover();
   }
 
   /** The operator has overlooked the volume of C, which is running. */

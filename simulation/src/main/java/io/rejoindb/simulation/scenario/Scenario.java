@@ -91,6 +91,7 @@ public enum Scenario {
   FORCE_RECOVERY_WITH_PENDING_WRITE(3, 0, ForcedRecoveryScenarios::forceRecoveryWithPendingWrite),
   RETURN_OLD_VOLUMES_AFTER_REBUILD(3, 0, RebuildScenarios::returnOldVolumesAfterRebuild),
   REBUILD_BESIDE_WITNESS(3, 1, RebuildScenarios::rebuildBesideWitness),
+  REBUILD_BESIDE_HUNG_COPY(3, 0, RebuildScenarios::rebuildBesideHungCopy),
   REBUILD_BESIDE_LOG(3, 0, RebuildScenarios::rebuildBesideLog),
   RETURN_LOG_DURING_REBUILD(3, 0, RebuildScenarios::returnLogDuringRebuild),
   RETURN_ABANDONED_VOLUMES(3, 0, RebuildScenarios::returnAbandonedVolumes),

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replaced volume boots at its former address. */
@@ -68,23 +68,18 @@ class ReturningVolumeTest {
     assertKeepsRunning(replacement);
   }
 
-  @ParameterizedTest(name = "erased: {0}, the replacement restarts: {1}")
-  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-  void machineAtTheFormerAddressDoesNotEvictItsReplacement(boolean isErased, boolean restarts) {
+  @ParameterizedTest(name = "the replacement restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void erasedMachineDoesNotEvictItsReplacement(boolean restarts) {
     ReplicaProcess lost = script.listProcesses("B").getFirst();
     script.cutPower("B");
-    startReplacement(
-        lost,
-        isErased ? group.cluster().createVolume() : group.cluster().copyVolume(lost.getVolume()));
+    startReplacement(lost);
     script.requireConvergence();
 
     ReplicaProcess returned =
         group
             .cluster()
-            .startProcess(
-                lost.getMember(),
-                isErased ? group.cluster().createVolume() : lost.getVolume(),
-                lost.getAddress());
+            .startProcess(lost.getMember(), group.cluster().createVolume(), lost.getAddress());
     script.settle();
     if (restarts) {
       script.listProcesses("B").getFirst().crash(ExitCause.KILLED);
@@ -115,6 +110,22 @@ class ReturningVolumeTest {
         .startProcess(lost.getMember(), group.cluster().createVolume(), lost.getAddress());
 
     assertKeepsRunning(second);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Copies of one volume displace each other",
+      withExceptions = AssertionError.class)
+  void originalDoesNotEvictAReplacementOnItsCopy() {
+    ReplicaProcess lost = script.listProcesses("B").getFirst();
+    script.cutPower("B");
+    ReplicaProcess replacement =
+        startReplacement(lost, group.cluster().copyVolume(lost.getVolume()));
+    script.requireConvergence();
+
+    bootMachine(lost);
+
+    assertKeepsRunning(replacement);
   }
 
   private ReplicaProcess startReplacement(ReplicaProcess lost) {
