@@ -781,3 +781,7 @@ The mutants of `ClockMutationTest` that use a scenario also omit that flag, as a
 ## A malformed reply instead of an eviction
 
 The server now [ends a stalled pipeline](bugs/gateway-pipeline-deadlock.md) with a malformed reply before it evicts the connection. The simulated client accepts that reply only from a process that has counted an eviction, and treats it like that close.
+## The space of a stopped replica
+
+`PromiseConflictsTest.moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace` gets its first refusal from the leader instead of the command, and expects the leader's text in the second.
+A leader first asks its members within 5 s of its election, and the test could stop the replica before that. A member that stops so early is still unknown.

@@ -25,7 +25,6 @@ A review of build ad7e6fde listed the places where one page promised more than a
 | A cluster starts at any addresses | Processes that know no address of each other cannot meet. A current address file or DNS suffices. |
 | Only expiry depends on wall clocks | Certificates expire too. Ignoring their validity would admit an expired one. Such a member counts as down, which the guarantees cover. |
 | The probe requires a spare voter | A group of three has none after any stop, so no member could ever be stopped. The probe and the command share `StopSafety`. |
-| A move needs space on all of the target's volumes | A stopped replica can start on any volume, so there is none to measure. On a small one it waits for space, and the others serve. |
 | Any second can be restored | Entries that no archiver copied before the log dropped them exist nowhere. Keeping them without a limit would let a stopped archiver fill every disk. A leader [keeps them within a bound](bugs/stopped-archiver-leaves-gap.md), and a time beyond it is refused. |
 | The guarantees hold during an upgrade from 0.1.0 | A process of a released build cannot be changed. |
 
@@ -40,7 +39,6 @@ Each of these was still broken on real processes in groups of three. The tests a
 | Statement | Observed | Test |
 | --- | --- | --- |
 | Only expiry depends on wall clocks | With TLS, a member whose clock was an hour before its certificate's validity waited to start. | `memberRejoinsWithAClockBeforeTheValidityOfItsCertificate` |
-| A move needs space on all of the target's volumes | A move was refused for a replica with 247 MiB free, and completed once that replica was stopped. Refusing instead would let any stopped member block moves into its group. | `moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace` |
 | The probe requires a spare voter | It answered "safe to stop", as the command does. | `probeRequiresASpareVoterInAGroupOfThree` |
 | A cluster starts at any addresses | At new ports, no member was proven within 6 s. The group recovered once the address file listed them. | `groupRecoversAtAddressesThatTheAddressFileLacks` |
 | A stop ends within 15 s | A leader still ran 15 s after SIGTERM, while a client had not read a transaction's reply of 8 MiB. | `stopEndsWithin15SecondsWhileAClientHasUnreadReplies` |

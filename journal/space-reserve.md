@@ -40,8 +40,8 @@ A read under a token now counts as growth. A pop does not, since it removes what
 ## Limits
 
 - Each deletion through a gateway still stores a small token.
-- A majority with much less space than its leader still fills. So does a quota, which `statfs` does not show.
+- A quota still fills, since `statfs` does not show it. A leader with space [now asks its followers too](bugs/space-of-followers-is-ignored.md).
 - Deleted space returns by the ordinary compactions. After a small deletion, a group can keep refusing.
 
 **Test.** `NearlyFullGroupTest`, `WriteStallTest.deletionFreesSpaceAfterACompactionHasFoundTheDiskFull`, `TombstoneTest.massDeletionAroundARestartFreesItsSpace`. `FullDiskTest.groupWithEveryDiskFullAcknowledgesOnlyWhatItStored` is unchanged, but the refusal can now precede its first `ENOSPC`.
-`SpaceGuardTest.refusesGrowthIfOnlyTheLeaderHasFreeSpace` is expected to fail. The quota has no test, because it needs a file system with quotas enabled.
+ The quota has no test, because it needs a file system with quotas enabled.

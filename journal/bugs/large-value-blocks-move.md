@@ -17,6 +17,8 @@ Records are skipped by position and not by size, so a slot in which some share o
 
 **Third fix.** A string that outweighs the rest of the extrapolated part is omitted after all. Such a value is in a blob file, and the estimate adds whatever the blob files hold beyond it, so common large values still count.
 
-**Open.** A rare large collection, or several large strings, in the later part of a sample are still multiplied. Only exact byte counts for each slot would remove that error.
+**Fourth fix.** Such a collection is omitted too. Its chunks are in blob files. For its element rows, the size on disk of the slot's other element rows bounds how many like it are assumed.
 
-**Tests.** `SlotSizesTest`, in which `largeHashAtTheEndOfASampleDoesNotInflateItsSlot` is expected to fail.
+**Open.** Several large values in the later part of a sample are still multiplied. Only exact byte counts for each slot would remove that error.
+
+**Tests.** `SlotSizesTest`, in which `twoLargeValuesAtTheEndOfASampleDoNotInflateTheirSlot` is expected to fail.

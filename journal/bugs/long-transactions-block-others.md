@@ -23,8 +23,8 @@ On real processes, a transaction of 1,000 `LCS` ran beside one connection's `INC
 | `FLUSHALL` | Of new keys | The same | None refused; the slowest took 0.05 s |
 | `KEYS` | Of new keys | The same | The same |
 
-**Open.** The repeat of a transaction that lists keys still blocks the creation and deletion of keys, and with such a write the later requests of its connection. The lock on the set of keys was the attempt; it can do no more, since each such write changes the reply.
+**Bounded.** The repeat of a transaction that lists keys blocked the creation and deletion of keys for as long as it ran. That lock now ends after 100 ms, so under such writes a longer transaction is refused after four attempts, and the others are served. The lock on the set of keys was the attempt; it can do no more, since each such write changes the reply.
 Two more designs were rejected by reading. Ordering the transaction at its snapshot would be wrong: a client could see a later write to another slot, and then miss the transaction's own. Making the reads of its slot wait would not help the change feed, which has the log's order.
 Computing the reply after the merge, in a second execution, could contradict the effects, because a listing uses up the read limits of the commands after it.
 
-**Test.** `longTransactionThatListsKeysDoesNotBlockTheCreationOfKeys`, expected to fail.
+**Test.** `longTransactionThatListsKeysDoesNotBlockTheCreationOfKeys`.

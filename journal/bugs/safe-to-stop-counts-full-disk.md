@@ -12,8 +12,10 @@ Reporting a stall at once was not tried: that flag also causes handovers and aff
 
 **Cost.** A probe causes one more HTTP request to each responsive follower, and waits up to 0.5 s for them in each group.
 
-**What remains.** If a follower does not answer in time, the leader's status decides, as it does in the probe of an earlier build's leader. A disk is reported full only once a write needs space.
+**What remains.** If a follower does not answer the probe in time, the leader's status decides, as it does in the probe of an earlier build's leader. A disk is reported full only once a write needs space.
 
 **Tests.** `FullDiskStopSafetyTest` and `GroupAnalysisTest.aResponsiveVoterWithAFullDiskIsNoSpare`. Both failed without the fix.
 
-**Open.** `StopSafetyTest.memberWithAFullDiskThatAnswersLateIsNoSpare` is expected to fail, and shows what remains.
+**Second fix.** The commands do not count a member that they have asked in vain, as `StopSafetyTest.memberWithAFullDiskThatAnswersLateIsNoSpare` shows. So a member that only the operator's machine cannot reach now delays a roll.
+
+**Open.** The probe still lets the leader's status decide, since members may be barred from each other's HTTP ports. No test shows that.

@@ -315,9 +315,6 @@ class LongWriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The repeat locks the set of keys for as long as it runs",
-      withExceptions = AssertionError.class)
   void longTransactionThatListsKeysDoesNotBlockTheCreationOfKeys() {
     startLongTransaction("KEYS *", "INCR {t}a");
     finishAttemptAfter("SET b 1");

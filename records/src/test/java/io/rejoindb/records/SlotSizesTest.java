@@ -8,8 +8,11 @@ import io.rejoindb.records.keyspace.SlotSizes;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.resp.HashSlots;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -67,9 +70,6 @@ class SlotSizesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A large collection late in a sample is multiplied by the unread share of its slot",
-      withExceptions = AssertionError.class)
   void largeHashAtTheEndOfASampleDoesNotInflateItsSlot() {
     for (int index = 0; index < 1000; index++) {
       group.call(
@@ -79,6 +79,38 @@ class SlotSizesTest {
     }
 
     assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT)).isLessThan(2L << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 1", "50, 20"})
+  void hashesOfManyFieldsCountByTheirShareOfTheFieldRows(int interval, int hashCount) {
+    String fields =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> " f" + index + " " + "x".repeat(1000))
+            .collect(Collectors.joining());
+    for (int index = 0; index < 1000; index++) {
+      group.call(
+          index % interval == 12
+              ? "HSET {a}%03d".formatted(index) + fields
+              : "SET {a}%03d %s".formatted(index, "x".repeat(100)));
+    }
+
+    assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT))
+        .isBetween(hashCount * 1_000_000L, hashCount * 1_300_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only one outlier of a sample is omitted",
+      withExceptions = AssertionError.class)
+  void twoLargeValuesAtTheEndOfASampleDoNotInflateTheirSlot() {
+    for (int index = 0; index < 1000; index++) {
+      group.call(
+          "SET {a}%03d %s"
+              .formatted(index, "x".repeat(index == 11 || index == 12 ? 1 << 20 : 100)));
+    }
+
+    assertThat(measureSlots(0).getSizeBytes(FIRST_SLOT)).isLessThan(3L << 20);
   }
 
   @Test

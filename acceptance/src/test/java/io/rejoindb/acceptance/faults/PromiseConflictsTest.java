@@ -11,9 +11,12 @@ import io.rejoindb.acceptance.fixture.Clusters;
 import io.rejoindb.acceptance.fixture.Conditions;
 import io.rejoindb.acceptance.fixture.RespConnection;
 import io.rejoindb.acceptance.fixture.SmallFileSystem;
+import io.rejoindb.admin.protocol.AdminAction;
 import io.rejoindb.client.Commands;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.ClusterLayout;
+import io.rejoindb.config.SlotSet;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
@@ -61,9 +64,6 @@ class PromiseConflictsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only running replicas report their free space",
-      withExceptions = AssertionError.class)
   void moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace() throws Exception {
     SmallFileSystem fileSystem =
         clusters.closeLater(new SmallFileSystem(clusters.createDirectory(), 250));
@@ -71,9 +71,11 @@ class PromiseConflictsTest {
         clusters.create(new ClusterLayout("orders", 2, 3, 0), 0, Clusters.STABLE_LEADER);
     MemberName name = cluster.getLayout().getMembers(GROUP).getLast();
     cluster.getVolumes().attachVolume(name, fileSystem.createVolume(name));
-    if (!isMoveRefusedForSpace(clusters.start(cluster))) {
-      throw new IllegalStateException("the move was accepted while " + name + " was running");
-    }
+    clusters.start(cluster);
+    assertThat(Cli.run("assign-slots", "--config", cluster.getConfig().getFile()).exitCode())
+        .isZero();
+    // The command would refuse by the statuses, before the target's leader has asked its members.
+    Conditions.waitUntil("the leader's refusal", () -> isMoveRefusedByLeader(cluster));
 
     cluster.getProcess(name).stop();
     cluster.waitForLeader(GROUP);
@@ -184,10 +186,26 @@ class PromiseConflictsTest {
         .noneMatch(outcome -> outcome.contains("timed out"));
   }
 
+  private static boolean isMoveRefusedByLeader(LocalCluster cluster) {
+    GroupId source = new GroupId(1);
+    AdminAction move = new AdminAction.MoveSlots(SlotSet.ofRange(16_383, 16_383), GROUP);
+    return cluster
+        .getAdmin()
+        .observeGroup(source)
+        .findLeader()
+        .filter(leader ->
+            cluster
+                .getAdmin()
+                .send(leader.observation(), source, move)
+                .detail()
+                .contains(" MiB of free space"))
+        .isPresent();
+  }
+
   private static boolean isMoveRefusedForSpace(LocalCluster cluster) throws Exception {
     Cli.Result move =
         Cli.run("move-slots", "--config", cluster.getConfig().getFile(), "--slots=16383", "--to=0");
-    if (move.exitCode() != 0 && !move.errorOutput().contains("free on each volume")) {
+    if (move.exitCode() != 0 && !move.errorOutput().contains(" MiB of free space")) {
       throw new IllegalStateException("the move failed for another reason: " + move);
     }
     return move.exitCode() != 0;

@@ -197,6 +197,14 @@ public record GroupView(GroupId group, ClusterLayout layout, List<Observation> o
         .toList();
   }
 
+  /** Like {@link #listFullDisks}, with the members that were asked and did not answer in time. */
+  List<MemberName> listPossiblyFullDisks() {
+    return getSeats().stream()
+        .map(Seat::name)
+        .filter(name -> getObservation(name).isDiskFull() || getObservation(name).isUnanswered())
+        .toList();
+  }
+
   /** Returns the process that has the seat's generation, if it answered. */
   public Optional<Responder> findProcess(Seat seat) {
     return getResponders().stream()

@@ -37,6 +37,11 @@ public record Observation(
     return failure != null && failure.kind() != StatusFailure.Kind.NOT_LISTENING;
   }
 
+  /** Returns whether a request to a known address has got no answer in time. */
+  public boolean isUnanswered() {
+    return address != null && failure != null && failure.kind() == StatusFailure.Kind.NO_ANSWER;
+  }
+
   public boolean isRejected() {
     return failure != null && failure.kind().isRejection();
   }

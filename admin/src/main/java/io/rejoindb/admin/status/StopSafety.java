@@ -26,8 +26,8 @@ public record StopSafety(boolean safe, String reason) {
   /**
    * Evaluates stopping all of {@code names} at once.
    *
-   * @param fullDiskNames the members that report a full disk, which {@code leader} counts as
-   *     responsive until their storage timeout
+   * @param fullDiskNames the members that have or may have a full disk, which {@code leader} counts
+   *     as responsive until their storage timeout
    */
   public static StopSafety evaluate(
       GroupId group, ReplicaStatus leader, List<MemberName> fullDiskNames, Set<MemberName> names) {
@@ -58,7 +58,7 @@ public record StopSafety(boolean safe, String reason) {
             .map(view ->
                 view.findLeader()
                     .map(leader ->
-                        evaluate(view.group(), leader.core(), view.listFullDisks(), names))
+                        evaluate(view.group(), leader.core(), view.listPossiblyFullDisks(), names))
                     .orElseGet(() -> ofUnavailableGroup(view.group())))
             .toList();
     return results.stream()

@@ -12,13 +12,9 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StopSafetyTest {
   @Test
-  @ExpectedToFail(
-      value = "Without a member's own status, the leader's view of it decides",
-      withExceptions = AssertionError.class)
   void memberWithAFullDiskThatAnswersLateIsNoSpare(@TempDir Path directory) throws IOException {
     FakeCluster cluster =
         FakeCluster.createHealthy(directory, new ClusterLayout("orders", 1, 3, 0));

@@ -2,9 +2,11 @@ package io.rejoindb.records.keyspace;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rejoindb.config.SlotRange;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.records.row.ChunkedValue;
 import io.rejoindb.records.row.CollectionHeader;
+import io.rejoindb.records.row.ElementKeys;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.HashSlots;
@@ -51,6 +53,17 @@ public final class SlotSizes {
     }
   }
 
+  /**
+   * One record. If it is a collection, {@code elementBytes} are those of its rows without chunks.
+   */
+  private record Outlier(Sums sums, @Nullable ElementKeys keys, long elementBytes) {
+    static final Outlier NONE = new Outlier(Sums.ZERO, null, 0);
+
+    Outlier selectLarger(Outlier other) {
+      return other.sums.blobBytes() > sums.blobBytes() ? other : this;
+    }
+  }
+
   /** A slot's first records. */
   private static final class Sample {
     final int slot;
@@ -73,10 +86,10 @@ public final class SlotSizes {
 
     Sums nextSkippedPrefix = skippedPrefix;
 
-    /** The string after {@link #skippedPrefix} that has the most bytes in blob files. */
-    Sums largestRecord = Sums.ZERO;
+    /** The record after {@link #skippedPrefix} that has the most bytes outside the table's row. */
+    Outlier largestRecord = Outlier.NONE;
 
-    Sums nextLargestRecord = Sums.ZERO;
+    Outlier nextLargestRecord = Outlier.NONE;
 
     Sample(int slot) {
       this.slot = slot;
@@ -113,17 +126,19 @@ public final class SlotSizes {
       tableBytes += rowBytes - rowBlobBytes + BLOB_REFERENCE_BYTES;
       // Small fields count too, which can only make the missing bytes too few.
       blobBytes += rowBlobBytes + externalBytes;
-      // The size of the blob files would not show an omitted collection.
-      Sums added =
-          record.getLayout().hasElementRows()
-              ? Sums.ZERO
-              : new Sums(1, rowBytes + externalBytes, rowBlobBytes + externalBytes);
-      largestRecord = added.blobBytes() > largestRecord.blobBytes() ? added : largestRecord;
-      nextLargestRecord =
-          added.blobBytes() > nextLargestRecord.blobBytes() ? added : nextLargestRecord;
+      Outlier added =
+          new Outlier(
+              new Sums(1, rowBytes + externalBytes, rowBlobBytes + externalBytes),
+              record.getLayout().hasElementRows() ? record.getElementKeys() : null,
+              record.getLayout().hasElementRows()
+                  ? externalBytes
+                      - (long) record.getCollectionHeader().chunkCount() * ChunkedValue.CHUNK_BYTES
+                  : 0);
+      largestRecord = largestRecord.selectLarger(added);
+      nextLargestRecord = nextLargestRecord.selectLarger(added);
       if (Long.bitCount(keyCount) == 1) {
         largestRecord = nextLargestRecord;
-        nextLargestRecord = Sums.ZERO;
+        nextLargestRecord = Outlier.NONE;
         skippedPrefix = nextSkippedPrefix;
         nextSkippedPrefix = new Sums(keyCount, sizeBytes, blobBytes);
       }
@@ -135,10 +150,37 @@ public final class SlotSizes {
      */
     Sums sumExtrapolatedRecords() {
       Sums later = new Sums(keyCount, sizeBytes, blobBytes).subtract(skippedPrefix);
-      Sums others = later.subtract(largestRecord);
-      return others.keyCount() > 1 && largestRecord.blobBytes() > others.sizeBytes()
-          ? others
-          : later;
+      Sums others = later.subtract(largestRecord.sums());
+      return hasOutlier() ? others : later;
+    }
+
+    private boolean hasOutlier() {
+      Sums others =
+          new Sums(keyCount, sizeBytes, blobBytes)
+              .subtract(skippedPrefix)
+              .subtract(largestRecord.sums());
+      return others.keyCount() > 1 && largestRecord.sums().blobBytes() > others.sizeBytes();
+    }
+
+    /**
+     * Returns the size of the unread collections like an omitted one, which the blob files would
+     * not show. The size on disk of the slot's other element rows bounds it.
+     */
+    long estimateOmittedElementBytes(long unreadCount, ToLongFunction<RowRange> diskSizeEstimator) {
+      ElementKeys keys = largestRecord.keys();
+      if (keys == null || !hasOutlier()) {
+        return 0;
+      }
+      long ownBytes = Math.max(1, diskSizeEstimator.applyAsLong(keys.getRange(RowFamily.FIELD)));
+      long slotBytes =
+          diskSizeEstimator.applyAsLong(
+              SlotRows.listRanges(RowFamily.FIELD, new SlotSet(List.of(new SlotRange(slot, slot))))
+                  .getFirst());
+      double similarCount =
+          Math.min(
+              (double) unreadCount / (keyCount - skippedPrefix.keyCount()),
+              (double) Math.max(0, slotBytes - ownBytes) / ownBytes);
+      return Math.round(similarCount * largestRecord.elementBytes());
     }
   }
 
@@ -168,7 +210,7 @@ public final class SlotSizes {
     samples.forEach(
         sample -> sample.readRecords(rows, SAMPLE_BYTES / samples.size(), diskSizeEstimator));
     long keyCount = KeyspaceMetadata.read(rows).keyCount;
-    SlotSizes sizes = extrapolateSamples(samples, keyCount, blobBytes);
+    SlotSizes sizes = extrapolateSamples(samples, keyCount, blobBytes, diskSizeEstimator);
     for (int round = 0; round < MAX_REFINEMENT_ROUND_COUNT; round++) {
       List<Sample> partialSamples =
           samples.stream().filter(sample -> sample.unreadRange != null).toList();
@@ -183,12 +225,16 @@ public final class SlotSizes {
           sample.readRecords(rows, maxBytes, diskSizeEstimator);
         }
       }
-      sizes = extrapolateSamples(samples, keyCount, blobBytes);
+      sizes = extrapolateSamples(samples, keyCount, blobBytes, diskSizeEstimator);
     }
     return sizes;
   }
 
-  private static SlotSizes extrapolateSamples(List<Sample> samples, long keyCount, long blobBytes) {
+  private static SlotSizes extrapolateSamples(
+      List<Sample> samples,
+      long keyCount,
+      long blobBytes,
+      ToLongFunction<RowRange> diskSizeEstimator) {
     SlotSizes sizes = new SlotSizes(HashSlots.SLOT_COUNT);
     long unreadCount =
         Math.max(0, keyCount - samples.stream().mapToLong(sample -> sample.keyCount).sum());
@@ -209,7 +255,9 @@ public final class SlotSizes {
       sizes.keyCounts[slot] += addedCount;
       Sums typical = sample.sumExtrapolatedRecords();
       sizes.sizeBytes[slot] += typical.sizeBytes() / typical.keyCount() * addedCount;
-      missingBlobBytes -= typical.blobBytes() / typical.keyCount() * addedCount;
+      long elementBytes = sample.estimateOmittedElementBytes(addedCount, diskSizeEstimator);
+      sizes.sizeBytes[slot] += elementBytes;
+      missingBlobBytes -= typical.blobBytes() / typical.keyCount() * addedCount + elementBytes;
       // The table bytes decide if no sample has a large value. A slot has at least one unread row.
       blobWeights.put(
           slot,

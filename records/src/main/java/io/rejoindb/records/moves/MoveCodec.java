@@ -32,7 +32,9 @@ public final class MoveCodec {
     MEASURE_SPACE,
     PARTITION,
     /** From peer protocol 5 on. */
-    IMPORT_WITH_FORMAT
+    IMPORT_WITH_FORMAT,
+    /** From peer protocol 5 on. */
+    MEASURE_SPACE_WITH_REPORTS
   }
 
   private enum ReplyType {
@@ -41,7 +43,9 @@ public final class MoveCodec {
     REFUSED,
     REPORT,
     FREE_SPACE,
-    PARTITION
+    PARTITION,
+    /** From peer protocol 5 on. */
+    FREE_SPACE_WITH_TOTAL
   }
 
   private MoveCodec() {}
@@ -79,7 +83,13 @@ public final class MoveCodec {
         out.writeEnum(RequestType.SURVEY);
         writeReport(out, survey.sender());
       }
-      case MoveRequest.MeasureSpace _ -> out.writeEnum(RequestType.MEASURE_SPACE);
+      case MoveRequest.MeasureSpace(var reports) -> {
+        out.writeEnum(
+            reports == null ? RequestType.MEASURE_SPACE : RequestType.MEASURE_SPACE_WITH_REPORTS);
+        if (reports != null) {
+          out.writeList(reports, MoveCodec::writeSpace);
+        }
+      }
       case MoveRequest.Partition partition -> {
         out.writeEnum(RequestType.PARTITION);
         PartitionCodec.writeRequest(out, partition.request());
@@ -104,7 +114,9 @@ public final class MoveCodec {
       case DISCARD ->
           new MoveRequest.Discard(in.readUuid(), in.readNullable(MoveCodec::readPosition));
       case SURVEY -> new MoveRequest.Survey(readReport(in));
-      case MEASURE_SPACE -> new MoveRequest.MeasureSpace();
+      case MEASURE_SPACE -> new MoveRequest.MeasureSpace(null);
+      case MEASURE_SPACE_WITH_REPORTS ->
+          new MoveRequest.MeasureSpace(in.readList(MoveCodec::readSpace));
       case PARTITION -> new MoveRequest.Partition(PartitionCodec.readRequest(in));
     };
   }
@@ -133,6 +145,10 @@ public final class MoveCodec {
         out.writeEnum(ReplyType.PARTITION);
         PartitionCodec.writeReply(out, partition.reply());
       }
+      case MoveReply.FreeSpace space when space.totalBytes() > 0 -> {
+        out.writeEnum(ReplyType.FREE_SPACE_WITH_TOTAL);
+        writeSpace(out, space);
+      }
       case MoveReply.FreeSpace space -> {
         out.writeEnum(ReplyType.FREE_SPACE);
         out.writeString(space.member().value());
@@ -150,6 +166,7 @@ public final class MoveCodec {
       case REFUSED -> new MoveReply.Refused(in.readString());
       case REPORT -> readReport(in);
       case PARTITION -> new MoveReply.Partition(PartitionCodec.readReply(in));
+      case FREE_SPACE_WITH_TOTAL -> readSpace(in);
       case FREE_SPACE -> new MoveReply.FreeSpace(new MemberName(in.readString()), in.readLong());
     };
   }
@@ -166,6 +183,16 @@ public final class MoveCodec {
         new HistoryId(in.readUuid()),
         new LogPosition(new Term(in.readLong()), new LogIndex(in.readLong())),
         new RowKey(in.readBytes()));
+  }
+
+  private static void writeSpace(Encoder out, MoveReply.FreeSpace space) {
+    out.writeString(space.member().value());
+    out.writeLong(space.availableBytes());
+    out.writeLong(space.totalBytes());
+  }
+
+  private static MoveReply.FreeSpace readSpace(Decoder in) {
+    return new MoveReply.FreeSpace(new MemberName(in.readString()), in.readLong(), in.readLong());
   }
 
   private static void writeBatch(Encoder out, RowBatch batch) {

@@ -26,8 +26,12 @@ public sealed interface MoveReply {
   record Importing(@Nullable CopyPosition position, int readyFreezeNumber, long keyCount)
       implements MoveReply {}
 
-  /** The free space of one replica's volume. */
-  record FreeSpace(MemberName member, long availableBytes) implements MoveReply {}
+  /** The free space of one replica's volume, whose {@code totalBytes} are 0 if unknown. */
+  record FreeSpace(MemberName member, long availableBytes, long totalBytes) implements MoveReply {
+    public FreeSpace(MemberName member, long availableBytes) {
+      this(member, availableBytes, 0);
+    }
+  }
 
   record Partition(PartitionReply reply) implements MoveReply {}
 

@@ -3,6 +3,7 @@ package io.rejoindb.records.moves;
 import io.rejoindb.config.SlotMove;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.records.partition.PartitionRequest;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,11 @@ public sealed interface MoveRequest {
   /** Is no part of a move, but takes the same route. */
   record Partition(PartitionRequest request) implements MoveRequest {}
 
-  /** Asks a replica of the sender's own group for its free space. Its host answers. */
-  record MeasureSpace() implements MoveRequest {}
+  /**
+   * Asks a replica of the sender's own group for its free space. Its host answers.
+   *
+   * @param lastReports what the sender knows of the members, for a later leader; null before peer
+   *     protocol 5, whose reply lacks the volume's size
+   */
+  record MeasureSpace(@Nullable List<MoveReply.FreeSpace> lastReports) implements MoveRequest {}
 }

@@ -1,15 +1,11 @@
 package io.rejoindb.records.request;
 
 import io.rejoindb.commands.syntax.CommandException;
-import io.rejoindb.config.SlotEpoch;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.records.keyspace.CreationLog;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.resp.HashSlots;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +16,7 @@ public final class WatchSet {
   public static final int MAX_SIZE_BYTES = 4 << 20;
   public static final int KEY_OVERHEAD_BYTES = 128;
 
-  private final Map<ByteBuffer, WatchedKey> keys = new HashMap<>();
+  private final WatchedKeys keys = new WatchedKeys();
   private final BitSet slots = new BitSet();
   private long sizeBytes;
 
@@ -33,9 +29,6 @@ public final class WatchSet {
 
   /** Counts the {@code WATCH} commands before the first one that was not executed. */
   private long executedWatchCount;
-
-  private record WatchedKey(
-      byte[] key, long version, int creationCount, SlotEpoch ownershipEpoch) {}
 
   /** Records a {@code WATCH}, and returns its index. {@code EXEC} aborts unless it is executed. */
   public synchronized long addPendingWatch() {
@@ -55,20 +48,20 @@ public final class WatchSet {
       sessionIdentity = keyspace.getCreationLog().getSessionIdentity();
     }
     // A WATCH that was aborted comes again with keys that it has already added.
-    if (keys.containsKey(ByteBuffer.wrap(key))) {
+    if (keys.containsKey(key)) {
       return;
     }
     if (sizeBytes + key.length > MAX_SIZE_BYTES) {
       isOverflowed = true;
       throw new CommandException("ERR the watched keys exceed " + MAX_SIZE_BYTES + " bytes");
     }
-    WatchedKey watched =
-        new WatchedKey(
+    WatchedKeys.Entry watched =
+        new WatchedKeys.Entry(
             key,
             version,
             keyspace.getCreationLog().getCreationCount(key),
             keyspace.getOwnership().getEpoch(HashSlots.computeSlot(key)));
-    keys.put(ByteBuffer.wrap(key), watched);
+    keys.addEntry(watched);
     slots.set(HashSlots.computeSlot(key));
     sizeBytes += KEY_OVERHEAD_BYTES + key.length;
   }
@@ -92,7 +85,7 @@ public final class WatchSet {
    */
   synchronized boolean hasChanged(KeyspaceWriter keyspace) {
     if (keyspace.isDryRun()) {
-      keys.values().forEach(watched -> keyspace.findRecord(watched.key));
+      keys.forEach(watched -> keyspace.findRecord(watched.key()));
       return false;
     }
     CreationLog currentLog = keyspace.getCreationLog();
@@ -102,14 +95,15 @@ public final class WatchSet {
       return true;
     }
     SlotOwnership ownership = keyspace.getOwnership();
-    for (WatchedKey watched : keys.values()) {
-      int slot = HashSlots.computeSlot(watched.key);
-      if (!ownership.servesSlot(slot) || !ownership.getEpoch(slot).equals(watched.ownershipEpoch)) {
+    for (WatchedKeys.Entry watched : keys) {
+      int slot = HashSlots.computeSlot(watched.key());
+      if (!ownership.servesSlot(slot)
+          || !ownership.getEpoch(slot).equals(watched.ownershipEpoch())) {
         return true;
       }
-      if (keyspace.getVersion(watched.key) != watched.version
-          || (watched.version == 0
-              && currentLog.getCreationCount(watched.key) != watched.creationCount)) {
+      if (keyspace.getVersion(watched.key()) != watched.version()
+          || (watched.version() == 0
+              && currentLog.getCreationCount(watched.key()) != watched.creationCount())) {
         return true;
       }
     }

@@ -7,6 +7,7 @@ import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LeaderHint;
 import io.rejoindb.consensus.model.MemberAddress;
+import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.LocalDisk;
 import io.rejoindb.records.RecordService;
 import io.rejoindb.records.moves.MovePort;
@@ -16,11 +17,13 @@ import io.rejoindb.records.moves.SlotMover;
 import io.rejoindb.topology.Topology;
 import io.rejoindb.transport.PeerConnector;
 import io.rejoindb.transport.Purpose;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -49,6 +52,9 @@ public final class MoveHost implements MovePort {
 
   /** Confined to the event loop. */
   private int relayedRequestCount;
+
+  /** The last known space of the group's members, which stands in for those that are stopped. */
+  private final Map<MemberName, MoveReply.FreeSpace> lastReports = new ConcurrentHashMap<>();
 
   private volatile @Nullable LocalDisk volume;
 
@@ -113,20 +119,42 @@ public final class MoveHost implements MovePort {
 
   @Override
   public void findLeastFreeSpace(Consumer<MoveReply.FreeSpace> callback) {
-    measureSpace(requireNonNull(volume))
-        .thenCombine(
-            fetchPeerSpace(),
-            (own, peers) ->
-                peers.stream()
-                    .reduce(
-                        own,
-                        (least, other) ->
-                            other.availableBytes() < least.availableBytes() ? other : least))
-        .thenAccept(callback);
+    fetchPeerSpace()
+        .thenAccept(_ ->
+            callback.accept(
+                listLastReports().stream()
+                    .min(Comparator.comparingLong(MoveReply.FreeSpace::availableBytes))
+                    .orElseThrow()));
   }
 
   /** Returns the free space of each other data member that answers in time. */
   public CompletableFuture<List<MoveReply.FreeSpace>> fetchPeerSpace() {
+    return measureSpace(requireNonNull(volume))
+        .thenCompose(own -> {
+          recordReport(own);
+          return requestPeerSpace();
+        })
+        .thenApply(peers -> {
+          peers.forEach(this::recordReport);
+          return peers;
+        });
+  }
+
+  private void recordReport(MoveReply.FreeSpace space) {
+    lastReports.put(space.member(), space);
+  }
+
+  /** Omits the names that have left the group. */
+  private List<MoveReply.FreeSpace> listLastReports() {
+    List<MemberName> names =
+        topology.getMembers(topology.getOwnGroup()).stream().map(MemberAddress::name).toList();
+    return lastReports.values().stream()
+        .filter(space ->
+            names.contains(space.member()) || space.member().equals(topology.getSelf().name()))
+        .toList();
+  }
+
+  private CompletableFuture<List<MoveReply.FreeSpace>> requestPeerSpace() {
     List<CompletableFuture<MoveReply>> replies =
         topology.getMembers(topology.getOwnGroup()).stream()
             .filter(member -> !member.name().equals(topology.getSelf().name()))
@@ -149,9 +177,16 @@ public final class MoveHost implements MovePort {
   private void handleRequest(SlotMover mover, MoveRequest request, Consumer<MoveReply> callback) {
     LocalDisk disk = volume;
     LeaderHint leader = topology.findOwnLeader();
-    if (request instanceof MoveRequest.MeasureSpace && disk != null) {
+    if (request instanceof MoveRequest.MeasureSpace(var reports) && disk != null) {
+      if (reports != null) {
+        reports.forEach(this::recordReport);
+      }
       // The measurement fails if this member is stopping, and has closed its volume.
       measureSpace(disk)
+          .thenApply(space ->
+              reports != null
+                  ? space
+                  : new MoveReply.FreeSpace(space.member(), space.availableBytes()))
           .whenComplete(
               (space, _) -> callback.accept(space != null ? space : MoveReply.Status.UNAVAILABLE));
     } else if (request instanceof MoveRequest.MeasureSpace
@@ -183,14 +218,17 @@ public final class MoveHost implements MovePort {
 
   private CompletableFuture<MoveReply.FreeSpace> measureSpace(LocalDisk disk) {
     return CompletableFuture.supplyAsync(
-        () -> new MoveReply.FreeSpace(topology.getSelf().name(), disk.getAvailableBytes()),
+        () ->
+            new MoveReply.FreeSpace(
+                topology.getSelf().name(), disk.getAvailableBytes(), disk.getTotalBytes()),
         blockingExecutor);
   }
 
   private CompletableFuture<MoveReply> requestSpace(MemberAddress member) {
     CompletableFuture<MoveReply> reply = new CompletableFuture<>();
     eventLoop.execute(() ->
-        getLink(member, () -> true).sendRequest(new MoveRequest.MeasureSpace(), reply::complete));
+        getLink(member, () -> true)
+            .sendRequest(new MoveRequest.MeasureSpace(listLastReports()), reply::complete));
     return reply.completeOnTimeout(
         MoveReply.Status.UNAVAILABLE, SPACE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }

@@ -129,6 +129,10 @@ final class MoveLink {
             && start.minFormat() != null
             && !PeerConnector.getProtocol(channel).isAtLeast(PeerProtocol.V5)) {
           requireNonNull(callbacks.remove(frame.number)).accept(start.createFormatRefusal());
+        } else if (frame.message instanceof MoveRequest.MeasureSpace
+            && !PeerConnector.getProtocol(channel).isAtLeast(PeerProtocol.V5)) {
+          new Frame<MoveRequest>(frame.number, new MoveRequest.MeasureSpace(null))
+              .sendTo(channel, MoveCodec::writeRequest);
         } else {
           frame.sendTo(channel, MoveCodec::writeRequest);
         }

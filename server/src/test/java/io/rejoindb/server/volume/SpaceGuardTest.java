@@ -11,11 +11,9 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpaceGuardTest {
   @ParameterizedTest
@@ -25,15 +23,16 @@ class SpaceGuardTest {
         .isEqualTo(expectedMib << 20);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A leader with free space does not ask its followers",
-      withExceptions = AssertionError.class)
-  void refusesGrowthIfOnlyTheLeaderHasFreeSpace(@TempDir Path directory) throws Exception {
+  /** The volume of a member of an earlier release has the size 0. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0, true", "1, 1, 160, true", "1, 1000, 0, false", "100, 100, 160, false"})
+  void refusesGrowthIfTheMembersWithSpaceAreNoMajority(
+      long firstMib, long secondMib, long volumeMib, boolean isRefused, @TempDir Path directory)
+      throws Exception {
     List<FreeSpace> followerSpace =
         List.of(
-            new FreeSpace(new MemberName("orders-0-1"), 1 << 20),
-            new FreeSpace(new MemberName("orders-0-2"), 1 << 20));
+            new FreeSpace(new MemberName("orders-0-1"), firstMib << 20, volumeMib << 20),
+            new FreeSpace(new MemberName("orders-0-2"), secondMib << 20, volumeMib << 20));
     BlockingQueue<Runnable> checks = new LinkedBlockingQueue<>();
     SpaceGuard guard =
         new SpaceGuard(
@@ -48,7 +47,7 @@ class SpaceGuardTest {
 
       checks.take().run();
 
-      assertThat(guard.findShortage()).isNotNull();
+      assertThat(guard.findShortage() != null).isEqualTo(isRefused);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.rejoindb.records.execution.write;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.consensus.model.AgreedTime;
+import io.rejoindb.platform.concurrent.TaskLoop;
 import io.rejoindb.records.execution.session.MeteredRows;
 import io.rejoindb.records.execution.session.SessionContext;
 import io.rejoindb.records.execution.session.WorkLimitException;
@@ -38,6 +39,9 @@ final class LongWrite {
 
   /** Is set from the start of an attempt until its result has been used. */
   @Nullable KeyspaceFork fork;
+
+  /** Is set while a repeat locks the set of keys. */
+  TaskLoop.@Nullable ScheduledTask keySetLockTimer;
 
   boolean isOnWorker;
   boolean hasStagedResults;

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class LongWriteRunner {
 
   /** Bounds the wait after a step of the clocks, which looks like a long attempt. */
   private static final long MAX_LEAD_MILLIS = 10_000;
+
+  /** A repeat keeps the writes of other slots from changing the set of keys only for this long. */
+  private static final long KEY_SET_LOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final Reply CONFLICT_ERROR =
       Reply.error(
@@ -106,8 +110,7 @@ final class LongWriteRunner {
   /** Returns whether the repeat of a transaction needs the set of keys to stay unchanged. */
   boolean isKeySetLocked() {
     return !admittedWrites.isEmpty()
-        && admittedWrites.values().stream()
-            .anyMatch(write -> write.listsOtherKeys && write.isRepeating());
+        && admittedWrites.values().stream().anyMatch(write -> write.keySetLockTimer != null);
   }
 
   /** Returns false if {@code queue} was already waiting. */
@@ -298,6 +301,17 @@ final class LongWriteRunner {
     if (write.queue.getFirstRequest().getScope().otherSlots() == SlotScope.Access.COUNTS_KEYS) {
       write.fork.requireUnchangedOwnership();
     }
+    if (write.listsOtherKeys && write.isRepeating()) {
+      write.keySetLockTimer =
+          context
+              .writerLoop()
+              .scheduleTask(
+                  KEY_SET_LOCK_NANOS,
+                  () -> {
+                    write.keySetLockTimer = null;
+                    resumeLockWaiters();
+                  });
+    }
     write.hasWaitedForClock = false;
     write.addedKeyCount = 0;
     proposal.isRequired = true;
@@ -326,10 +340,18 @@ final class LongWriteRunner {
     scheduler.resumeQueue(write.queue);
   }
 
+  private void resumeLockWaiters() {
+    queuesAwaitingLock.forEach(scheduler::resumeInTurn);
+    queuesAwaitingLock.clear();
+  }
+
   private void endAttempt(LongWrite write) {
     if (write.holdsLock()) {
-      queuesAwaitingLock.forEach(scheduler::resumeInTurn);
-      queuesAwaitingLock.clear();
+      resumeLockWaiters();
+    }
+    if (write.keySetLockTimer != null) {
+      write.keySetLockTimer.cancel();
+      write.keySetLockTimer = null;
     }
     if (write.fork != null) {
       forks.closeFork(write.fork);
