@@ -9,6 +9,7 @@ import io.rejoindb.records.index.IndexUpdater;
 import io.rejoindb.records.index.IndexVerifier;
 import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.SlotRows;
+import io.rejoindb.records.moves.OfflineImport;
 import io.rejoindb.records.row.IndexKeys;
 import io.rejoindb.records.row.StoredRecord;
 import io.rejoindb.resp.search.IndexCatalog;
@@ -142,6 +143,25 @@ class IndexRowsTest {
     group.call("HSET {t}k2 state open due 1");
 
     assertThat(group.getRows(RowFamily.INDEX.getRange())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offlineImportLeavesNoRowOfAReplacedRecord(boolean isLarge) throws IOException {
+    group.call("HSET {t}k1 state open due 1" + (isLarge ? PADDING : ""));
+    // Only the first dropped record still sees the field rows that its entry has deleted.
+    group.call("COPY {t}k1 {t}k2");
+    MemoryGroup source = new MemoryGroup(GroupFormat.LATEST);
+    source.commitEntry();
+
+    try (RowView rows = source.openSnapshot()) {
+      new OfflineImport(group, MemoryGroup.SETTINGS).importSlots(rows, SlotSet.ALL);
+    }
+
+    assertThat(group.getRows(RowFamily.RECORD.getRange())).isEmpty();
+    assertThat(group.getRows(RowFamily.FIELD.getRange())).isEmpty();
+    assertThat(group.getRows(RowFamily.INDEX.getRange())).isEmpty();
+    assertThat(SlotRows.readKeyCount(group.getLatestRows())).isZero();
   }
 
   private void assertMatchesAfter(String command, String... expectedKeys) {

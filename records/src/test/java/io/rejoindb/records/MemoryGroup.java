@@ -22,6 +22,7 @@ import io.rejoindb.records.keyspace.KeyspaceFork;
 import io.rejoindb.records.keyspace.KeyspaceWriter;
 import io.rejoindb.records.keyspace.LegacyRows;
 import io.rejoindb.records.keyspace.TokenPolicy;
+import io.rejoindb.records.moves.OfflineImport;
 import io.rejoindb.records.row.LargeValue;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.Reply;
@@ -39,7 +40,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /** A keyspace on rows in memory. The test decides where each entry ends and each session starts. */
-final class MemoryGroup {
+final class MemoryGroup implements OfflineImport.Target {
   static final GroupSettings SETTINGS =
       new GroupSettings(
           new ClusterDimensions(1, 3, 0),
@@ -70,12 +71,18 @@ final class MemoryGroup {
 
   /** Commits the open entry, opens the next, and returns the payload. */
   byte[] commitEntry() {
-    applyPayload(keyspace.getEntries().sealEntry());
+    applyEntry(keyspace.getEntries().sealEntry());
     overlay.releaseOldestEntry();
     return log.getLast().payload();
   }
 
-  private void applyPayload(byte[] payload) {
+  @Override
+  public RowView getLatestRows() {
+    return store.tryOpenResidentRows();
+  }
+
+  @Override
+  public void applyEntry(byte[] payload) {
     log.add(new DataEntry(new LogPosition(new Term(1), store.getAppliedIndex().next()), payload));
     try {
       store.applyEntry(log.getLast());
@@ -96,7 +103,7 @@ final class MemoryGroup {
     byte[] payload = LegacyRows.encodeEntry(openSnapshot());
     store = new MemoryRowStore(Map.of(), LogIndex.ZERO, () -> false);
     log.clear();
-    applyPayload(payload);
+    applyEntry(payload);
     startSession();
   }
 

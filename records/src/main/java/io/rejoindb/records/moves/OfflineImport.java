@@ -74,18 +74,12 @@ public final class OfflineImport {
     });
     for (SlotMove move : openKeyspace().getOwnership().listMoves(slots)) {
       if (!move.isUndecided()) {
-        // The index rows of a record are found through its field rows.
-        processRows(
-            target.getLatestRows(),
-            SlotRows.listRanges(RowFamily.RECORD, move.slots()),
-            SlotRows::dropRow);
-        processRows(target.getLatestRows(), SlotRows.listRanges(move.slots()), SlotRows::dropRow);
+        dropRows(move.slots(), SlotRows::dropRow);
       }
       writeEntry(keyspace -> SlotTransfers.removeMove(keyspace, move));
     }
-    processRows(
-        target.getLatestRows(),
-        SlotRows.listRanges(slots.intersect(openKeyspace().getOwnership().getOwnedSlots())),
+    dropRows(
+        slots.intersect(openKeyspace().getOwnership().getOwnedSlots()),
         (keyspace, key, row) ->
             SlotRows.addKeyCount(keyspace, SlotRows.replaceRow(keyspace, key, null)));
     processRows(
@@ -101,6 +95,12 @@ public final class OfflineImport {
     writeEntry(keyspace ->
         keyspace.setOwnership(
             keyspace.getOwnership().assignSlots(slots, SlotEpoch.NONE, null), slots));
+  }
+
+  /** Drops the records first, since their index rows are found through their field rows. */
+  private void dropRows(SlotSet slots, RowAction action) throws IOException {
+    processRows(target.getLatestRows(), SlotRows.listRanges(RowFamily.RECORD, slots), action);
+    processRows(target.getLatestRows(), SlotRows.listRanges(slots), action);
   }
 
   private void processRows(RowReader rows, List<RowRange> ranges, RowAction action)
