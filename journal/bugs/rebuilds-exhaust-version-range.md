@@ -6,6 +6,10 @@
 
 **Cause.** A rebuild takes one epoch for its base log and one for its history, and each epoch has 2^46 versions.
 
-**Open.** No fix has been tried yet. A base log never serves, so it could do without an epoch of its own.
+**Fix.** From epoch 64 on, a range has 2^43 versions, so 576 epochs, or over 280 rebuilds, stay below 2^53. Earlier epochs keep their ranges.
+A base log without an epoch of its own would only have doubled the number, and would have changed which volumes a rebuilt history succeeds.
 
-**Test.** `RepeatedRebuildTest.versionsStayExactAsDoublesAfterSeventyRebuilds` is expected to fail.
+**Cost.** Half of such a range lasts 250 days at 200,000 writes a second. A group that passes its range is harmless, unless it is then rebuilt without a backup that shows it.
+So is a group that an earlier release took beyond epoch 64.
+
+**Tests.** `RepeatedRebuildTest.versionsStayExactAsDoublesAfterSeventyRebuilds` and `VersionEpochsTest`.

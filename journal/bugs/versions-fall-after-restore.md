@@ -13,7 +13,7 @@ Found by an independent test of the operator's tools, on real processes.
 **Test.** `MovedSlotsRestoreTest.aRestoredGroupStartsAboveTheEpochOfAnotherGroup`.
 
 **Forced recoveries that no backup has seen.** A restore now skips two further epochs, which cover one rebuild or two other forced recoveries (`aRestoredGroupStartsAboveAnEpochThatNoBackupHasSeen`).
-The cost is that a chain of 42 restores, instead of 127, reaches 2^53.
+The cost is that a chain of restores reaches [2^53](rebuilds-exhaust-version-range.md) three times as soon.
 
 An epoch from the clock does not work. Below 2^53, the clock could advance by at most about 2^22 versions a second, and one forced recovery, which must depend on no clock, skips 194 days of those.
 

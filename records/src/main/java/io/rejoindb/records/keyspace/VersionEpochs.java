@@ -21,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * cannot know of each other, so each starts at a random offset in the first half of the range.
  */
 public final class VersionEpochs {
-  /** Half a range lasts 5 years at 200,000 writes per second, and 128 ranges are below 2^53. */
+  /** Half a range lasts 5 years at 200,000 writes per second. */
   private static final int EPOCH_SHIFT = 46;
 
-  private static final long OFFSET_MASK = (1L << (EPOCH_SHIFT - 1)) - 1;
+  /** The ranges from this epoch on are an eighth as wide, so that 512 of them are below 2^53. */
+  private static final int FIRST_NARROW_EPOCH = 64;
+
+  private static final int NARROW_EPOCH_SHIFT = 43;
+  private static final long FIRST_NARROW_VERSION = (long) FIRST_NARROW_EPOCH << EPOCH_SHIFT;
 
   /** Holds the id of the history that last started a range. */
   private static final RowKey HISTORY_ROW = MetadataRow.VERSION_HISTORY.createKey();
@@ -90,9 +94,17 @@ public final class VersionEpochs {
   }
 
   private static void startRange(int minEpoch, UUID id, KeyspaceMetadata metadata) {
-    long epoch = Math.max(minEpoch, getEpoch(metadata.lastVersion) + 1);
-    long offset = id.getLeastSignificantBits() & OFFSET_MASK;
-    metadata.lastVersion = (epoch << EPOCH_SHIFT) + offset;
+    int epoch = Math.max(minEpoch, getEpoch(metadata.lastVersion) + 1);
+    long firstVersion = getFirstVersion(epoch);
+    long offsetMask = (getFirstVersion(epoch + 1) - firstVersion) / 2 - 1;
+    metadata.lastVersion = firstVersion + (id.getLeastSignificantBits() & offsetMask);
+  }
+
+  /** Returns the start of the range of {@code epoch}. */
+  public static long getFirstVersion(int epoch) {
+    return epoch < FIRST_NARROW_EPOCH
+        ? (long) epoch << EPOCH_SHIFT
+        : FIRST_NARROW_VERSION + ((long) (epoch - FIRST_NARROW_EPOCH) << NARROW_EPOCH_SHIFT);
   }
 
   /**
@@ -112,7 +124,9 @@ public final class VersionEpochs {
     }
   }
 
-  private static int getEpoch(long version) {
-    return (int) (version >>> EPOCH_SHIFT);
+  static int getEpoch(long version) {
+    return version < FIRST_NARROW_VERSION
+        ? (int) (version >>> EPOCH_SHIFT)
+        : FIRST_NARROW_EPOCH + (int) ((version - FIRST_NARROW_VERSION) >>> NARROW_EPOCH_SHIFT);
   }
 }

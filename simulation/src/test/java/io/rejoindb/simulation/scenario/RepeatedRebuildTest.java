@@ -2,22 +2,16 @@ package io.rejoindb.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.records.keyspace.VersionEpochs;
 import io.rejoindb.simulation.control.Group;
 import io.rejoindb.simulation.host.CoreHost;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatedRebuildTest {
-  /** The last epoch whose versions are below 2^53. */
-  private static final int MAX_EXACT_EPOCH = 127;
-
   @Test
-  @ExpectedToFail(
-      value = "A rebuild takes one epoch for its base log, and one for its history",
-      withExceptions = AssertionError.class)
   void versionsStayExactAsDoublesAfterSeventyRebuilds() {
     Group group =
         Group.create(
@@ -36,6 +30,7 @@ class RepeatedRebuildTest {
     }
 
     CoreHost leader = group.cluster().listServingCores().getFirst();
-    assertThat(leader.getSession().history().epoch()).isLessThanOrEqualTo(MAX_EXACT_EPOCH);
+    int epoch = leader.getSession().history().epoch();
+    assertThat(VersionEpochs.getFirstVersion(epoch + 1)).isLessThanOrEqualTo(1L << 53);
   }
 }
