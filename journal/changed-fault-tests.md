@@ -764,7 +764,7 @@ The tests of `PointInTimeRestoreTest` that need a gap now also restart the leade
 ## The order of waiters
 
 The check of `BLOCKING` required service within 400 ms and in order, even if one push took most of that on the seed's slow disks, or a leader handed over. See [the seeds](simulation-findings.md#open-seeds).
-The 400 ms stay. During the check, disks take at most 20 ms. A round that fails while a leader changes must still serve every waiter, and is repeated, at most twice. A round without a change must pass.
+The 400 ms stay. The check starts once the group accepts a time to live. During it, disks take at most 20 ms. A round that fails while a leader changes must still serve every waiter, and is repeated, at most twice. A round without a change must pass.
 
 `ReroutingAnnouncementTest.reelectedLeaderAnnouncesNothing` now starts from the preceding term: after a gap, another member may have led.
 

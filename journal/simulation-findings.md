@@ -368,12 +368,13 @@ The default mix does not include the eight profiles that only `--profile` select
 | 56600390, `BLOCKING` | By its trace, a gap of the checker. A leader with slow syncs handed over while the check of the waiters' order ran, and a new leader orders them as they return. |
 | 56600436, `BLOCKING` | Not diagnosed. A waiter was not served within the checker's 400 ms. |
 
-The first is fixed. The others, and seeds 488, 949 and 100681, led to two faults of the checker, which took a time without injected faults for a fast and stable one:
+The first is fixed. The others, and seeds 488, 949 and 100681, led to three faults of the checker, which took a time without injected faults for a fast and stable one:
 
 - A seed's healthy disks can take 50 to 100 ms for a request. In seed 949, the pushes alone took 311 of the 400 ms.
 - Such a disk makes a leader hand over, seconds after the last fault, as in seed 488. A new leader orders the waiters as they return, which the manual states.
+- After a jump of the clocks, a group [refuses](../docs/clocks.md#steps-of-the-wall-clocks) `XREADGROUP` for longer than the fault lasts. That was the only failure in 4,000 seeds once the first two were fixed.
 
-During that check, disks now take at most 20 ms, and a failure across a leader change is repeated. Seeds 56600436 and 100681 no longer failed on the code that was examined, so their causes are inferred. `OpenSeedsTest` keeps the seeds.
+That check now starts once the group accepts a time to live. Disks take at most 20 ms during it, and a failure across a leader change is repeated. Seeds 56600436 and 100681 no longer failed on the code that was examined, so their causes are inferred. `OpenSeedsTest` keeps the seeds.
 
 ## The cost of a seed
 

@@ -133,6 +133,7 @@ public final class BlockingLoad {
   private void checkWaitOrder(String name) {
     QueueKind kind = random.drawElement(List.of(QueueKind.values()));
     NumberQueue queue = new NumberQueue(kind, name);
+    queue.waitForAgreedTime();
     List<GatewayClient> waiters = new ArrayList<>();
     waitingClients = waiters;
     Map<GatewayClient, Integer> numbersByWaiter = new HashMap<>();
@@ -256,9 +257,19 @@ public final class BlockingLoad {
       key = random.drawElement(ModelState.PARTITIONS) + name + kind;
       if (kind == QueueKind.GROUP) {
         sendCommand(producer, _ -> {}, "XGROUP", "CREATE", key, "group", "0", "MKSTREAM");
-        if (!loop.runUntil(() -> producer.getPendingCount() == 0, GatewayLoad.REPLY_TIMEOUT)) {
-          throw new Violation("GatewayAnswersEveryRequest", "XGROUP has no reply");
-        }
+        waitForProducer("XGROUP");
+      }
+    }
+
+    /** After a clock fault has ended, the group may still refuse what depends on the time. */
+    void waitForAgreedTime() {
+      sendCommand(producer, _ -> {}, "SET", key + "probe", "1", "EX", "3600");
+      waitForProducer("SET");
+    }
+
+    private void waitForProducer(String commandName) {
+      if (!loop.runUntil(() -> producer.getPendingCount() == 0, GatewayLoad.REPLY_TIMEOUT)) {
+        throw new Violation("GatewayAnswersEveryRequest", commandName + " has no reply");
       }
     }
 
