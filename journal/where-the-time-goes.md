@@ -135,9 +135,9 @@ All 819,200 bulk values and the orders of 37 of the 38 generators were read back
 opened 170 to 340, and a healthy one 170 to 270. Its thread used no more CPU time either. Only its refusals were wrong: they blamed the leader, while the backlog was in the generator's own
 tunnel or run queue. The client cannot tell those apart, so the message now names all three.
 
-**It does make an overload worse after a leader change, and that is still open.** It refuses nothing in a leader's first 3 s. It then takes the lowest latency with that leader for the network's,
+**It does make an overload worse after a leader change.** It refuses nothing in a leader's first 3 s. It then takes the lowest latency with that leader for the network's,
 although that includes everybody's backlog, and admits twice as much. Reads and writes share that limit, and writes are answered more slowly, so they wait beyond their timeout.
-That is read from the code and reproduced in `LoadShedderTest`, as an expected failure; the real clients' limits were not logged.
+That is read from the code and reproduced in `LoadShedderTest`; the real clients' limits were not logged.
 
 The commit "Limit each overloaded class of calls to 2 s of its answers" passes that test. It ran on one group on five such VMs, alternately with the old client:
 32 clients on four more offered 120,000 requests/s, and the leader got SIGTERM 7 s before each measurement of 15 s.
@@ -149,7 +149,7 @@ The commit "Limit each overloaded class of calls to 2 s of its answers" passes t
 | Answered reads/s, thousands | 48, 49, 52 | 57, 49, 63 |
 
 **It was reverted:** it had fewer timeouts, but answered no more writes. The backlog of the first 3 s probably exceeds the timeout by itself, and the leader still executes it.
-A deadline that travels with each call, so that the leader can drop it, was not built.
+A deadline that travels with each call, so that the leader can drop it, was [added later](bugs/java-writes-time-out-after-outage.md), with that limit.
 
 The first guess was that any overload of that size would do. Without a leader change, the old client had timeouts in only one of ten runs, the first on a cold group. Neither replicas
 on one or two CPUs nor competing load from a closed loop or a gateway changed that, and the limit made no clear difference there.

@@ -34,7 +34,7 @@ Every failure was [overload](../overload.md): the loop kept more in flight than 
 In the last row most writes timed out instead of being refused early, and only 2 a second succeeded.
 
 That part is reproducible. With peer links of 16 MiB/s and a timeout of 8 s, 17 of 32 concurrent writes of 8 MiB timed out, 7 of them with an unknown outcome, and none failed early.
-The client detects an overload only in a growing backlog of at least 64 calls, whatever their size. No fix was tried. `PromiseConflictsTest.largeWritesAreRefusedInAnOverloadBeforeTheirTimeout` is expected to fail.
+The client detects an overload only in a growing backlog of at least 64 calls, whatever their size. A [start deadline](java-writes-time-out-after-outage.md) now refuses them; `PromiseConflictsTest.largeWritesAreRefusedInAnOverloadBeforeTheirTimeout` checks that.
 
 ## Needless elections in bulk loads
 

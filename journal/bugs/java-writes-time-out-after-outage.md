@@ -6,6 +6,15 @@
 
 **Cause.** It is inferred from the code, not profiled. A connection sends its oldest call first, however near its deadline, so the leader works on calls that expire before their replies. Retries also reorder the tokens, which makes their lookup slower.
 
-**Open.** No fix has been tried yet. The client should refuse unsent calls that cannot meet their deadlines, and resend the others in the order of their tokens.
+**Fix.** Three parts, of which the first is in the router protocol.
 
-**Test.** None: it needs a real leader near its top rate, and depends on the machine's speed.
+- *A start deadline travels with each call.* `RJ.DEADLINE` gives it for the following requests, and is repeated when it is a sixteenth of the remaining time out of date. The leader refuses a request that it could not start by then, and the client one that it could not send.
+  A gateway's deadline is its timeout. The Java client's is at three quarters of it: with none to spare, each call of a long queue starts just in time to be answered too late. A call that has waited for a leader, and not for other calls, gets a new deadline instead.
+- *A missed deadline starts the shedding.* The detector knew only backlogs that grow, and that of an outage shrinks.
+- *An overloaded class queues at most 2 s of its own throughput.* The limit used to follow the lowest latency, which other clients' backlogs inflate, and slow writes could fill the share of fast reads. That also made writes time out after a leader change at twice the top rate.
+
+The deadline is on the client's monotonic clock. The leader takes the lowest offset that any report has shown, and lets it rise by 0.1% for drift. Counting from the handshake, as `RJ.ELAPSED` does, was rejected: a pause of the client there would shorten every later deadline.
+
+**Cost.** A call that has been queued for three quarters of its timeout is refused, although it might have succeeded. A busy connection sends about two more requests a second, and one whose calls alternate between timeouts one for each call. A request can start late by the shortest transit time.
+
+**Tests.** `StartDeadlineTest`, `LoadShedderTest.backlogOfAnOutageIsShedOnceItFailsACall` and `boundsTheDelayOfWritesAtALeaderThatWasAlreadyOverloaded`, and `PromiseConflictsTest.largeWritesAreRefusedInAnOverloadBeforeTheirTimeout`.

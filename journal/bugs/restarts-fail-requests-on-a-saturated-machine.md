@@ -17,4 +17,7 @@ two at a time on one shared core. A rolling restart on two cores beside 14 busy 
 **Attempt.** With 10 s instead of 3 s, the model refuses no call during a warm-up of 8 s. But a real overload then goes unnoticed for 10 s after each leader change, which is the default timeout of a call, and
 `admitsCallsWhileANewLeaderWarmsUp` fails. The client cannot tell whether a slow leader will become faster. The change was removed.
 
-**Test.** `LoadShedderTest.admitsCallsWhileANewLeaderWarmsUpForEightSeconds`, expected to fail.
+**Partial fix.** It can tell how fast the backlog grows. While calls exceed answers by less than half, the client now waits for a latency of 2.5 s before it sheds, instead of 0.1 or 0.75 s. That is the cost: a lasting overload of that size is noticed later.
+A machine that is slower still gets refusals.
+
+**Tests.** `LoadShedderTest.admitsCallsWhileANewLeaderWarmsUpForEightSeconds` and `mildOverloadIsShedBeforeCallsTimeOut`.

@@ -25,6 +25,9 @@ final class Call<T> implements Request {
   private static final Pattern UNKNOWN_COMMAND_ERROR =
       Pattern.compile("^ERR (unknown|unsupported) command|is not a command that");
 
+  /** The server's deadlines have whole milliseconds. */
+  private static final long DEADLINE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /** The wall clock ends the retries only if it is this far past the deadline. */
   private static final long WALL_CLOCK_TOLERANCE_MILLIS = 1_000;
 
@@ -43,6 +46,9 @@ final class Call<T> implements Request {
 
   /** Is set before the submission of a call whose caller reserves the memory of its reply. */
   @Nullable ReservingListener reservingListener;
+
+  /** The deadline that the server has for the latest attempt. */
+  long reportedDeadlineNanos;
 
   // Written by PendingCalls, from the time at which the I/O thread takes the call.
   @Nullable PendingCalls pendingCalls;
@@ -73,6 +79,7 @@ final class Call<T> implements Request {
   private byte @Nullable [] token;
   private @Nullable Throwable lastFailure;
   private int failedAttemptCount;
+  private long startDeadlineNanos;
   private int moveCount;
   private boolean isInFlight;
   private boolean hasAmbiguousAttempt;
@@ -92,10 +99,35 @@ final class Call<T> implements Request {
     this.command = command;
     this.callback = callback;
     this.deadlineNanos = startNanos + timeoutNanos;
+    this.startDeadlineNanos = computeStartDeadline(startNanos);
     this.slot = command.computeSlot();
     this.token = command.token;
     this.deadlineMillis = startMillis + TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
     this.ownerCheck = command.needsOwnerCheck() ? new OwnerCheck(slot) : null;
+  }
+
+  /** Leaves a quarter of the time to the execution and the reply. */
+  private long computeStartDeadline(long nowNanos) {
+    return deadlineNanos - (deadlineNanos - nowNanos) / 4;
+  }
+
+  /** Returns when an attempt must start at the latest. A proxy refuses no call for load. */
+  long getStartDeadlineNanos() {
+    return router != null && router.isProxy() ? deadlineNanos : startDeadlineNanos;
+  }
+
+  /** Behind a backlog, the call is refused: otherwise each would start too late for its reply. */
+  void onStartDeadlineMissed() {
+    if (isDone) {
+      return;
+    }
+    if (getRouter().hasServedSince(startNanos)) {
+      getShedder().recordMissedDeadline(getTrafficClass());
+      fail(LoadShedder.REASON, lastFailure);
+    } else {
+      startDeadlineNanos = computeStartDeadline(getRouter().getNanos());
+      getRouter().route(this);
+    }
   }
 
   TrafficClass getTrafficClass() {
@@ -284,7 +316,15 @@ final class Call<T> implements Request {
           // The server must look up a token that later ones have overtaken, but not a new one.
           token = command.token;
         }
-        if (isOverload && !getRouter().canRetryOverload()) {
+        if (error.equals(OverloadErrors.MISSED_DEADLINE)) {
+          if (reportedDeadlineNanos - getRouter().getNanos() > DEADLINE_TOLERANCE_NANOS) {
+            // This machine's clock has stood still. A new connection compares the clocks again.
+            connection.close(cause);
+            onConnectionClosed(/* wasSent= */ false, cause);
+          } else {
+            onStartDeadlineMissed();
+          }
+        } else if (isOverload && !getRouter().canRetryOverload()) {
           getShedder().getBacklog(getTrafficClass()).recordRejection();
           fail(cause);
         } else if (prepareRetry(cause)) {

@@ -50,6 +50,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final IoContext context;
   private final BiConsumer<Connection, Throwable> closeListener;
   private final ReplyReader replyReader;
+  private final DeadlineReporter deadlineReporter;
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
@@ -83,6 +84,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.closeListener = closeListener;
     this.replyReader = new ReplyReader(context.settings().maxReplyBytes());
     this.lastProgressNanos = context.getNanos();
+    this.deadlineReporter = new DeadlineReporter(lastProgressNanos);
   }
 
   /**
@@ -229,12 +231,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       try {
         if (!(request instanceof Call<?> call)) {
           encodeRequest(request, batch);
-        } else if (call.canSend(nowNanos, nowMillis)) {
+        } else if (!call.canSend(nowNanos, nowMillis)) {
+          countCall(call, -1);
+        } else if (nowNanos - call.getStartDeadlineNanos() >= 0) {
+          countCall(call, -1);
+          // Its callback may add to the queue.
+          context.host().getEventLoop().execute(call::onStartDeadlineMissed);
+        } else {
           reportElapsedTimeIfDue(nowNanos, batch);
+          reportDeadlineIfDue(call, nowNanos, batch);
           batchBytes = batch.writerIndex();
           encodeRequest(request, batch);
-        } else {
-          countCall(call, -1);
         }
       } catch (RuntimeException | Error failure) {
         ready.writeAndFlush(batch.writerIndex(batchBytes), ready.voidPromise());
@@ -261,6 +268,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       encodeRequest(Request.createInternal(arguments, reply -> {}), batch);
       lastElapsedReportNanos = nowNanos;
     }
+  }
+
+  private void reportDeadlineIfDue(Call<?> call, long nowNanos, ByteBuf batch) {
+    Request report = deadlineReporter.createReportIfDue(call.getStartDeadlineNanos(), nowNanos);
+    if (report != null) {
+      encodeRequest(report, batch);
+    }
+    call.reportedDeadlineNanos = deadlineReporter.getReportedNanos();
   }
 
   private void encodeRequest(Request request, ByteBuf batch) {

@@ -55,6 +55,11 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** The last success or confirmation of the leader, or the last time without a pending call. */
   private long progressNanos;
 
+  /** The last stall or change of the leader. */
+  private long disruptionNanos;
+
+  private long successNanos;
+  private boolean hasSucceeded;
   private boolean hasProgressed;
   private boolean isStalled;
   private long nextProbeNanos;
@@ -77,6 +82,8 @@ final class GroupRouter implements LeaderSearch.Listener {
     this.slowCallTokens = new TokenGenerator(context.host().createUniqueId());
     this.nextProbeNanos = context.getNanos();
     this.progressNanos = nextProbeNanos;
+    this.disruptionNanos = nextProbeNanos;
+    this.successNanos = nextProbeNanos;
     this.leader = layout.members().isEmpty() ? null : layout.members().get(0);
   }
 
@@ -195,7 +202,20 @@ final class GroupRouter implements LeaderSearch.Listener {
     return isStalled;
   }
 
+  boolean isProxy() {
+    return context.settings().isProxy();
+  }
+
+  /** Returns whether a call from {@code nanos} waits for other calls, and not for a leader. */
+  boolean hasServedSince(long nanos) {
+    return !isProxy()
+        && successNanos - nanos > 0
+        && context.getNanos() - disruptionNanos >= STALL_NANOS
+        && context.getNanos() - progressNanos < STALL_NANOS;
+  }
+
   void onCallSucceeded(ServerAddress source) {
+    hasSucceeded = true;
     hasProgressed = true;
     isLeaderConfirmed = isLeaderConfirmed || source.equals(leader);
     if (search != null && source.equals(leader)) {
@@ -264,6 +284,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     }
     leader = address;
     isLeaderConfirmed = false;
+    disruptionNanos = context.getNanos();
     stopSearch(); // It would never probe the former leader.
     connections.onLeaderChanged();
     shedder.onLeaderChanged(context.getNanos());
@@ -302,6 +323,9 @@ final class GroupRouter implements LeaderSearch.Listener {
   /** Runs the timers, and returns whether they must run again even if no new call arrives. */
   boolean runTick(long nowNanos) {
     isTickNeeded = isTickNeeded && checkConnections(nowNanos);
+    disruptionNanos = isStalled ? nowNanos : disruptionNanos;
+    successNanos = hasSucceeded ? nowNanos : successNanos;
+    hasSucceeded = false;
     progressNanos = hasProgressed || !isTickNeeded ? nowNanos : progressNanos;
     hasProgressed = false;
     isStalled = nowNanos - progressNanos >= STALL_NANOS;

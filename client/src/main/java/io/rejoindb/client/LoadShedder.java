@@ -25,6 +25,9 @@ final class LoadShedder {
   /** Every young collection of the leader copies the queued calls, so more lower its throughput. */
   private static final int TARGET_QUEUED_COUNT = 1_024;
 
+  /** The most work that an overloaded class queues, even if other clients inflate the latency. */
+  private static final long MAX_CLASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int MIN_PENDING_LIMIT = 16;
   private static final double MIN_THROUGHPUT_RATIO = 0.5;
 
@@ -58,6 +61,12 @@ final class LoadShedder {
   String recordRefusal(TrafficClass trafficClass) {
     getBacklog(trafficClass).recordRefusal();
     return getState(trafficClass).isOverloaded ? REASON : CallQueue.FULL_REASON;
+  }
+
+  /** Counts a call that has waited behind others for so long that it is refused. */
+  void recordMissedDeadline(TrafficClass trafficClass) {
+    getBacklog(trafficClass).recordRejection();
+    getState(trafficClass).detector.recordMissedDeadline();
   }
 
   void onLeaderChanged(long nowNanos) {
@@ -95,6 +104,7 @@ final class LoadShedder {
   private void startShedding(ClassState state, LoadWindow overload) {
     ClassState other = getOtherState(state);
     state.answersPerNano = overload.computeAnswersPerNano();
+    state.answersPerMaxDelay = state.answersPerNano * MAX_CLASS_DELAY_NANOS;
     if (!other.isOverloaded) {
       other.answersPerNano = 0;
     }
@@ -110,6 +120,11 @@ final class LoadShedder {
    */
   private void continueShedding(ClassState state, LoadWindow window) {
     state.answersPerNano = window.computeAnswersPerNano();
+    // Answers come in batches, so this is a moving average.
+    state.answersPerMaxDelay =
+        (state.answersPerMaxDelay + window.answeredCount())
+            * MAX_CLASS_DELAY_NANOS
+            / (MAX_CLASS_DELAY_NANOS + window.endNanos() - window.startNanos());
     state.detector.recordOverload(window.endNanos());
     pendingLimit = Math.max(pendingLimit, computeLimit());
     if (window.refusedCount() > 0
@@ -142,7 +157,7 @@ final class LoadShedder {
     }
     ClassState other = getOtherState(state);
     return Math.min(
-        capacity, pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
+        Math.min(capacity, (int) Math.max(MIN_PENDING_LIMIT, state.answersPerMaxDelay)), pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
   }
 
   boolean isShedding() {
@@ -165,6 +180,9 @@ final class LoadShedder {
 
     /** While shedding, the latest throughput if this class is overloaded, and otherwise 0. */
     double answersPerNano;
+
+    /** While shedding, the answers that take {@link #MAX_CLASS_DELAY_NANOS}. */
+    volatile double answersPerMaxDelay;
 
     /** The lowest latency with this leader, which is taken to include no queueing. */
     long baseLatencyNanos = Long.MAX_VALUE;

@@ -23,6 +23,11 @@ final class OverloadDetector {
   private static final long SHORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+  /** Below this, a backlog grows slowly, and a leader that is warming up may yet catch up. */
+  private static final double MAX_MILD_EXCESS_PER_ANSWER = 0.5;
+
+  private static final long MILD_EXCESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
   /** A new leader is slow until the JIT has compiled its request path. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -30,6 +35,7 @@ final class OverloadDetector {
   private final int minPendingCount;
   private final LongSupplier clientUnansweredCount;
 
+  private boolean hasMissedDeadline;
   private long leaderChangeNanos;
   private long lastOverloadNanos;
   private long lastClientUnansweredCount;
@@ -51,6 +57,12 @@ final class OverloadDetector {
 
   void recordOverload(long nowNanos) {
     lastOverloadNanos = nowNanos;
+    hasMissedDeadline = false;
+  }
+
+  /** A backlog that does not grow, as after an outage, is an overload too if it fails calls. */
+  void recordMissedDeadline() {
+    hasMissedDeadline = true;
   }
 
   void onLeaderChanged(long nowNanos) {
@@ -63,6 +75,12 @@ final class OverloadDetector {
   @Nullable LoadWindow detectOverload(LoadWindow window) {
     long clientGrowthCount = clientUnansweredCount.getAsLong() - lastClientUnansweredCount;
     lastClientUnansweredCount += clientGrowthCount;
+    boolean isFailingCalls = hasMissedDeadline && window.pendingCount() > minPendingCount;
+    hasMissedDeadline = false;
+    if (isFailingCalls) {
+      growingWindowCount = 0;
+      return window;
+    }
     if (growingWindowCount == 0) {
       growth = null;
       clientExcessCount = 0;
@@ -78,7 +96,7 @@ final class OverloadDetector {
       return null;
     }
     growingWindowCount = Math.min(growingWindowCount + 1, MIN_GROWING_WINDOW_COUNT);
-    if (growth == null || !isGrowing(growth) || !isOverloaded(window)) {
+    if (growth == null || !isGrowing(growth) || !isOverloaded(window, growth)) {
       return null;
     }
     growingWindowCount = 0;
@@ -89,7 +107,7 @@ final class OverloadDetector {
     return window.computeExcessCount() > MIN_EXCESS_PER_ANSWER * window.answeredCount();
   }
 
-  private boolean isOverloaded(LoadWindow window) {
+  private boolean isOverloaded(LoadWindow window, LoadWindow growth) {
     if (window.pendingCount() <= minPendingCount
         || window.endNanos() - leaderChangeNanos <= WARM_UP_NANOS) {
       return false;
@@ -100,6 +118,10 @@ final class OverloadDetector {
     boolean isExcessHigh = clientExcessCount > HIGH_EXCESS_COUNT;
     boolean isRecurring = window.endNanos() - lastOverloadNanos < RECURRENCE_NANOS;
     long maxDelayNanos = isExcessHigh || isRecurring ? SHORT_DELAY_NANOS : LONG_DELAY_NANOS;
+    if (!isRecurring
+        && growth.computeExcessCount() < MAX_MILD_EXCESS_PER_ANSWER * growth.answeredCount()) {
+      maxDelayNanos = MILD_EXCESS_DELAY_NANOS;
+    }
     return growingWindowCount == MIN_GROWING_WINDOW_COUNT
         && window.minLatencyNanos() > maxDelayNanos;
   }

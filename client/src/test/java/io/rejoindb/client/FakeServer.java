@@ -179,7 +179,7 @@ final class FakeServer implements AutoCloseable {
       case "RJ.STANDBY" ->
           standby == null ? Reply.error("ERR unknown command") : Reply.bulk(standby.getAddress());
       case "CLIENT" -> Reply.OK;
-      case "RJ.ELAPSED" -> Reply.error("ERR unknown command");
+      case "RJ.ELAPSED", "RJ.DEADLINE" -> Reply.error("ERR unknown command");
       case "CLUSTER" -> describeSlots();
       case "DBSIZE" ->
           isSilent && !answersProbes ? null : equals(leader) ? Reply.integer(0) : createRedirect();

@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives a shedder with a model of two connections. Rates are calls per millisecond. */
 class LoadShedderTest {
@@ -153,9 +152,6 @@ class LoadShedderTest {
 
   /** Other clients' backlog delays every call by 1 s, and writes are answered far more slowly. */
   @Test
-  @ExpectedToFail(
-      value = "The lowest latency includes the backlog, so the limit admits over 10 s of writes",
-      withExceptions = AssertionError.class)
   void boundsTheDelayOfWritesAtALeaderThatWasAlreadyOverloaded() {
     reads.roundTripMillis = 1_000;
     writes.roundTripMillis = 1_000;
@@ -170,6 +166,28 @@ class LoadShedderTest {
 
     assertThat(writes.lastLatencyMillis).isLessThan(3_000);
     assertThat(writes.answeredCount).isGreaterThan(55_000);
+  }
+
+  /** The rate is below the top, so the backlog of the outage shrinks, but only slowly. */
+  @Test
+  void backlogOfAnOutageIsShedOnceItFailsACall() {
+    writes.answerRate = 0;
+    runLoad(3_000, () -> writes.submitCalls(TOP_RATE - 1));
+    writes.answerRate = TOP_RATE;
+    runLoad(500, () -> writes.submitCalls(TOP_RATE - 1));
+
+    shedder.recordMissedDeadline(TrafficClass.WRITE);
+    runLoad(5_000, () -> writes.submitCalls(TOP_RATE - 1));
+
+    assertThat(writes.lastLatencyMillis).isLessThan(2_000);
+    assertThat(writes.answeredCount).isEqualTo(5_500L * TOP_RATE);
+  }
+
+  @Test
+  void mildOverloadIsShedBeforeCallsTimeOut() {
+    runLoad(20_000, () -> reads.submitCalls(TOP_RATE * 5 / 4));
+
+    assertThat(reads.lastLatencyMillis).isLessThan(100);
   }
 
   @Test
@@ -204,9 +222,6 @@ class LoadShedderTest {
 
   /** On a saturated machine, the JIT takes that long. No call would wait for over 2 s. */
   @Test
-  @ExpectedToFail(
-      value = "A warm-up of over 3 s looks like a lasting overload",
-      withExceptions = AssertionError.class)
   void admitsCallsWhileANewLeaderWarmsUpForEightSeconds() {
     shedder.onLeaderChanged(TimeUnit.MILLISECONDS.toNanos(nowMillis));
     reads.answerRate = 8;

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.OverloadErrors;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -97,6 +98,15 @@ class RejoinClientTest {
     third.leader = third;
 
     assertThat(result).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
+  void callThatTheServerFindsOverdueTooEarlyIsSentOnANewConnection() {
+    first.script.add(OverloadErrors.MISSED_DEADLINE);
+
+    assertThat(client.execute(WRITE)).isOne();
+
+    assertThat(first.countCommands("RJ.DEADLINE")).isEqualTo(2);
   }
 
   @Test

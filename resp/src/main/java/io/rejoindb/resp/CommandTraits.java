@@ -38,8 +38,8 @@ public final class CommandTraits {
       parseNames(
           """
           asking auth discard exec hello multi psubscribe punsubscribe quit readonly readwrite reset
-          rj.elapsed rj.protocol rj.session rj.standby select ssubscribe subscribe sunsubscribe
-          unsubscribe unwatch watch
+          rj.deadline rj.elapsed rj.protocol rj.session rj.standby select ssubscribe subscribe
+          sunsubscribe unsubscribe unwatch watch
           """);
 
   private static final Set<String> STATELESS_CLIENT_SUBCOMMANDS =

@@ -7,6 +7,9 @@ public final class OverloadErrors {
   public static final Reply NO_REPLY_MEMORY =
       createError("no memory is left for a reply of this size; retry later");
 
+  public static final Reply MISSED_DEADLINE =
+      createError("the request could not start in time for its timeout");
+
   private OverloadErrors() {}
 
   public static Reply createError(String explanation) {

@@ -161,9 +161,6 @@ class PromiseConflictsTest {
 
   /** The peer links need 16 s for the writes, which is twice their timeout. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/failures-seen-once.md",
-      withExceptions = AssertionError.class)
   void largeWritesAreRefusedInAnOverloadBeforeTheirTimeout() throws Exception {
     LocalCluster cluster =
         clusters.start(clusters.create(LAYOUT, 1, Clusters.createSettings(Duration.ofSeconds(3))));

@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.command;
 
+import java.util.regex.Pattern;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
@@ -38,6 +39,8 @@ final class SessionCommands {
 
   private static final int ACCEPTANCE_TIMEOUT_SECONDS = 3;
 
+  private static final Pattern MILLISECONDS = Pattern.compile("\\d{1,12}");
+
   private SessionCommands() {}
 
   static List<LocalCommand<ClientState>> createCommands() {
@@ -48,6 +51,7 @@ final class SessionCommands {
         LocalCommand.create(
             "multi", 1, Kind.TRANSACTION_CONTROL, (client, _) -> executeMulti(client)),
         LocalCommand.create("rj.elapsed", 2, Kind.NO_TRANSACTION, SessionCommands::executeElapsed),
+LocalCommand.create("rj.deadline", 3, Kind.NO_TRANSACTION, SessionCommands::executeDeadline),
         new LocalCommand<ClientState>(
                 "rj.acceptloss", 1, Kind.NO_TRANSACTION, (client, _) -> executeAcceptLoss(client))
             .requireAdministrator(),
@@ -126,6 +130,19 @@ final class SessionCommands {
       return Reply.error("ERR expected RJ.ELAPSED milliseconds, with an integer of at least 0");
     }
     client.getDeliveryDelay().recordElapsedTime(Long.parseLong(millis));
+    return Reply.OK;
+  }
+
+  private static Reply executeDeadline(ClientState client, LocalArguments arguments) {
+    String clientMillis = arguments.getKeyword(1);
+    String deadlineMillis = arguments.getKeyword(2);
+    if (!MILLISECONDS.matcher(clientMillis).matches()
+        || !MILLISECONDS.matcher(deadlineMillis).matches()) {
+      return Reply.error("ERR expected RJ.DEADLINE time deadline, in milliseconds of up to 12 digits");
+    }
+    client
+        .getStartDeadline()
+        .setDeadline(Long.parseLong(clientMillis), Long.parseLong(deadlineMillis));
     return Reply.OK;
   }
 

@@ -44,6 +44,7 @@ public final class ClientState
   private final ReadRedirects readRedirects;
   private final GroupRedirects groupRedirects;
   private final DeliveryDelay deliveryDelay;
+  private final StartDeadline startDeadline;
   private final LettuceReroutes lettuceReroutes;
 
   private ClientProfile profile = ClientProfile.GENERIC;
@@ -69,6 +70,7 @@ public final class ClientState
     readRedirects = new ReadRedirects(context.topology());
     groupRedirects = new GroupRedirects(context.topology());
     deliveryDelay = new DeliveryDelay(context, session.getCreationNanos());
+    startDeadline = new StartDeadline(context.connections()::getNanos, sequence);
     lettuceReroutes = new LettuceReroutes(context.topology(), context.replica()::confirmSlotMap);
   }
 
@@ -100,6 +102,7 @@ public final class ClientState
   @Override
   public void resetBackend() {
     sequence.setIndependentWrites(false);
+    sequence.setDeadlineCheck(null);
     followsStandby = false;
     subscriber.reset();
     readRedirects.setReadOnly(false);
@@ -255,6 +258,10 @@ public final class ClientState
 
   public DeliveryDelay getDeliveryDelay() {
     return deliveryDelay;
+  }
+
+  public StartDeadline getStartDeadline() {
+    return startDeadline;
   }
 
   public LettuceReroutes getLettuceReroutes() {

@@ -1,5 +1,6 @@
 package io.rejoindb.records.request;
 
+import java.util.function.BooleanSupplier;
 import static io.rejoindb.commands.spec.CommandSpec.NO_SLOT;
 
 import io.rejoindb.resp.Reply;
@@ -13,19 +14,22 @@ import org.jspecify.annotations.Nullable;
 public final class PipelinePosition {
   /** That of a request without a connection, which no other request stops or follows. */
   static final PipelinePosition NONE =
-      new PipelinePosition(null, new PipelineRedirections(), 0, false);
+      new PipelinePosition(null, new PipelineRedirections(), 0, false, null);
 
   private final @Nullable RequestSequence sequence;
   private final PipelineRedirections redirections;
   private final long number;
   private final boolean isWrite;
+  private final @Nullable BooleanSupplier deadlineCheck;
   private boolean isLong;
 
   PipelinePosition(
       @Nullable RequestSequence sequence,
       PipelineRedirections redirections,
       long number,
-      boolean isWrite) {
+      boolean isWrite,
+ @Nullable BooleanSupplier deadlineCheck) {
+    this.deadlineCheck = deadlineCheck;
     this.sequence = sequence;
     this.redirections = redirections;
     this.number = number;
@@ -86,6 +90,10 @@ public final class PipelinePosition {
       isLong = true;
       sequence.reportLongRequest(number);
     }
+  }
+
+  boolean isOverdue() {
+    return deadlineCheck != null && deadlineCheck.getAsBoolean();
   }
 
   /** See {@link RequestSequence#withdrawLaterRequests}. */

@@ -81,6 +81,7 @@ public final class Request {
   private @Nullable Reply reply;
   private @Nullable Reply tokenError;
   private boolean wasSlotUnavailable;
+  private boolean hasStarted;
 
   private @Nullable Outcome outcome;
   private boolean isInFlight;
@@ -388,7 +389,9 @@ public final class Request {
    */
   public void execute(KeyspaceReader keyspace) {
     try {
-      computeReply(keyspace);
+      if (tryStartExecution()) {
+        computeReply(keyspace);
+      }
     } catch (UncertainTimeException refusal) {
       discardEffects(keyspace);
       refuseExecution(refusal.toReply());
@@ -457,6 +460,15 @@ public final class Request {
         && !RequestSequence.isNotApplied(reply)) {
       listener.onWriteExecuted(firstCommand, reply, isSnapshotRead);
     }
+  }
+
+  /** Returns false after refusing a request whose deadline has passed before its first attempt. */
+  public boolean tryStartExecution() {
+    hasStarted = hasStarted || !position.isOverdue();
+    if (!hasStarted) {
+      refuseExecution(OverloadErrors.MISSED_DEADLINE);
+    }
+    return hasStarted;
   }
 
   /** Precedes an execution that may take long. Returns false if it has refused the request. */
@@ -535,6 +547,7 @@ public final class Request {
     checkInvariant(!isInFlight, "a request is in one flight at a time", outcome);
     reply = null;
     outcome = null;
+    hasStarted = false;
     isInFlight = true;
   }
 

@@ -1,5 +1,6 @@
 package io.rejoindb.records.request;
 
+import java.util.function.BooleanSupplier;
 import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.resp.Reply;
@@ -41,6 +42,7 @@ public final class RequestSequence {
   private long slowNumber;
   private long lastWithdrawnNumber;
 
+  private @Nullable BooleanSupplier deadlineCheck;
   private boolean hasEndedRefusal;
   private long slotRedirectionCount;
   private volatile boolean isRefusalARedirection;
@@ -85,6 +87,11 @@ public final class RequestSequence {
     hasIndependentWrites = areIndependent;
   }
 
+  /** Requests that are added from now on do not start once {@code isOverdue}, on any thread. */
+  public void setDeadlineCheck(@Nullable BooleanSupplier isOverdue) {
+    deadlineCheck = isOverdue;
+  }
+
   /** {@code listener} gets, on any thread, the number of each request that may take long. */
   public void setLongRequestListener(LongConsumer listener) {
     longRequestListener = listener;
@@ -110,7 +117,7 @@ public final class RequestSequence {
   /** Appends {@code request}, which has never been submitted, and returns its new number. */
   public long addRequest(Request request) {
     request.attach(
-        new PipelinePosition(this, redirections, ++lastNumber, request.isWrite()),
+        new PipelinePosition(this, redirections, ++lastNumber, request.isWrite(), deadlineCheck),
         new ReplyMemory(new ReplyResources(replyAccount.createReservation(), maxReplyBytes)));
     return lastNumber;
   }

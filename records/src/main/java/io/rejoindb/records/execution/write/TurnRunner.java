@@ -135,6 +135,9 @@ final class TurnRunner {
 
   private Step attemptRequest(WriteQueue queue, Proposal proposal, boolean ignoresLocks) {
     Request request = queue.getFirstRequest();
+    if (!request.tryStartExecution()) {
+      return Step.EXECUTED;
+    }
     String shortage = port.findSpaceShortage();
     if (shortage != null
         && !hasStarted(queue)
