@@ -6,6 +6,8 @@
 
 **Cause.** The gateway joins them in one `RJ.BATCH` under a token. `DataGrowth` counts a read under a token as growth, so the leader refuses the whole batch, and the gateway repeats it unchanged.
 
-**Open.** No fix has been tried yet. A batch should end before its first command that may add data, as it does before other refusals.
+**Fix.** Below the reserve, only a batch's first command decides whether it is refused, and it ends before a later one that may add data. The gateway sends the rest as a new batch, and reads then need no token.
 
-**Test.** `SpaceShortageTest.batchExecutesTheDeletionBeforeARead`, expected to fail.
+**Cost.** Below the reserve, a pipeline needs a further round trip at each change from deletions to reads.
+
+**Tests.** `SpaceShortageTest.batchExecutesTheDeletionBeforeARead` and `batchEndsBeforeAStepThatMayAddData`.

@@ -6,6 +6,8 @@
 
 **Cause.** `TokenTable.importResult` counts each imported reply towards the target's limit for the current window.
 
-**Open.** No fix has been tried yet. Imported results could be exempt from that limit.
+**Fix.** Imported results do not count towards that limit. The check of the target's free space already includes the source's tokens.
 
-**Test.** `TokenTableTest.importedResultsLeaveRoomForNewTokens` is expected to fail.
+**Cost.** For a window after a move, a target's tokens can take more than 8 GiB, and `token_bytes` omits the imported ones. So does the estimate of a further move, which is still aborted when space runs out.
+
+**Test.** `TokenTableTest.importedResultsLeaveRoomForNewTokens`.

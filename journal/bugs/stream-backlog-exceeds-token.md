@@ -6,6 +6,8 @@
 
 **Cause.** The reply must fit into the router's token. `ReadCommands.BatchLimit` bounds the entries and their bytes, but not their elements. The claims bound neither bytes nor elements.
 
-**Open.** No fix has been tried yet. One limit on entries, bytes and elements should end the replies of all three commands.
+**Fix.** `EntryBudget` ends the reply of `XREADGROUP` and `XAUTOCLAIM` after 8 MiB or 300,000 elements, with or without a token. A token [takes more](transaction-reply-exceeds-token.md) than that. `XCLAIM` is unchanged: its caller lists the entries, and would not notice that some were skipped.
 
-**Tests.** `StreamsTest.groupReadWithATokenReturnsEntriesOfManyFields` and `claimWithATokenReturnsLargeEntries`, expected to fail.
+**Cost.** A direct client can get a shorter batch than before. The entries of a reply of over 600 KB are read twice, to count their fields.
+
+**Tests.** `StreamsTest.groupReadWithATokenReturnsEntriesOfManyFields`, `claimWithATokenReturnsLargeEntries` and `groupReadAndClaimEndAtTheSameNumberOfElementsWithAndWithoutAToken`.

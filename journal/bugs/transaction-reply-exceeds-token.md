@@ -6,6 +6,9 @@
 
 **Cause.** A router sends it with a token, which must store the reply. `TokenResult` limits the elements of that.
 
-**Open.** No fix has been tried yet. A token that keeps and replays its reply in encoded form would need only a limit on bytes.
+**Fix.** The limit existed because a retry decoded the stored reply before it counted its memory. It now reserves while it decodes, so the limit is a million elements, or what any request may hold: about 700,000 at the smallest memory setting.
+Replaying the encoded form was rejected, since it has to be converted for RESP2.
 
-**Test.** `RouterCommandsTest.transactionWithATokenReturnsAndDeletesAListOf210000Elements`, expected to fail.
+**Cost.** None for smaller replies. Larger ones still differ from those of a direct client, which are streamed.
+
+**Tests.** `CommandCostTest.tokenRemembersAReplyOnlyUpToTheElementLimit`, at the new limit, and `RouterCommandsTest.transactionWithATokenReturnsAndDeletesAListOf210000Elements`.

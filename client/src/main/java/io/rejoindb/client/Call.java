@@ -277,7 +277,7 @@ final class Call<T> implements Request {
     recordAnswer();
     if (!isDone) {
       getRouter().onCallSucceeded(connection.address);
-      succeed(reply);
+      succeed(connection, reply);
     }
   }
 
@@ -448,7 +448,7 @@ final class Call<T> implements Request {
     return command.kind != Command.Kind.READ && (isInFlight || hasAmbiguousAttempt);
   }
 
-  private void succeed(Reply reply) {
+  private void succeed(Connection connection, Reply reply) {
     T result;
     try {
       result = command.decoder.apply(reply);
@@ -456,7 +456,14 @@ final class Call<T> implements Request {
       fail(UNDECODABLE_REASON, e);
       return;
     }
+    ReservingListener listener = reservingListener;
     complete(target -> target.onSuccess(result));
+    // A caller can ask again with its own token, and a proxy with this one.
+    if (token != null
+        && command.token == null
+        && (!getRouter().isProxy() || (listener != null && listener.hasKeptReply()))) {
+      connection.acknowledgeReply(token, slot);
+    }
   }
 
   private void complete(Consumer<Callback<? super T>> notification) {

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import io.rejoindb.resp.TokenErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -51,6 +52,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final BiConsumer<Connection, Throwable> closeListener;
   private final ReplyReader replyReader;
   private final DeadlineReporter deadlineReporter;
+  private final ReplyAcknowledger acknowledger;
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
   private final ArrayDeque<Request> inFlight = new ArrayDeque<>();
   private final Runnable flushTask = this::flush;
@@ -84,6 +86,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.closeListener = closeListener;
     this.replyReader = new ReplyReader(context.settings().maxReplyBytes());
     this.lastProgressNanos = context.getNanos();
+    this.acknowledger = new ReplyAcknowledger(context, this);
     this.deadlineReporter = new DeadlineReporter(lastProgressNanos);
   }
 
@@ -457,13 +460,21 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       throw new IOException(address + " sent a reply without a request: " + reply);
     }
     if (replyReader.wasSkipped() && request instanceof Call<?> call) {
-      call.onReplySkipped(replyReader.getSkippedReplyBytes(), context.settings().maxReplyBytes());
+      call.onReplySkipped(replyReader.getReplyBytes(), context.settings().maxReplyBytes());
     }
     Reply merged = request.mergeReply(reply);
     if (merged != null) {
       countCall(request, -1);
       blockingRequest = null;
       inFlight.remove().onReply(this, merged);
+    }
+  }
+
+  /** Lets the server drop the reply that is being handled, unless it is of release 0.3.0. */
+  void acknowledgeReply(byte[] token, int slot) {
+    long replyBytes = replyReader.getReplyBytes();
+    if (hasServed && replyBytes >= TokenErrors.MIN_FORGETTABLE_REPLY_BYTES) {
+      acknowledger.addToken(token, slot, replyBytes);
     }
   }
 

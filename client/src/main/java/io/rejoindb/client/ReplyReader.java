@@ -37,8 +37,8 @@ final class ReplyReader {
     return wasSkipped;
   }
 
-  /** See {@link ReplyDecoder#getSkippedReplyBytes}. */
-  long getSkippedReplyBytes() {
+  /** Returns the size of the last reply, or {@link ReplyDecoder#getSkippedReplyBytes} if larger. */
+  long getReplyBytes() {
     return skippedReplyBytes;
   }
 

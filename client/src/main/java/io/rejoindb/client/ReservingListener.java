@@ -19,6 +19,14 @@ public interface ReservingListener extends Consumer<Reply> {
    */
   void onReplySkipped(long heapBytes);
 
+  /**
+   * Is asked after {@link #accept}. True promises that the call is not repeated, so that the server
+   * need not keep the reply.
+   */
+  default boolean hasKeptReply() {
+    return false;
+  }
+
   /** Returns whether large aggregates should arrive as {@link PackedReplies}. */
   boolean acceptsPackedReply();
 }

@@ -178,7 +178,7 @@ final class FakeServer implements AutoCloseable {
       case "RJ.WATERMARK" -> describeWatermark();
       case "RJ.STANDBY" ->
           standby == null ? Reply.error("ERR unknown command") : Reply.bulk(standby.getAddress());
-      case "CLIENT" -> Reply.OK;
+      case "CLIENT", "RJ.FORGET" -> Reply.OK;
       case "RJ.ELAPSED", "RJ.DEADLINE" -> Reply.error("ERR unknown command");
       case "CLUSTER" -> describeSlots();
       case "DBSIZE" ->

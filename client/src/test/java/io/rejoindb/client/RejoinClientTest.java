@@ -110,6 +110,15 @@ class RejoinClientTest {
   }
 
   @Test
+  void largeReplyOfAWriteIsAcknowledged() throws Exception {
+    first.script.add(Reply.bulk("x".repeat(1_000)));
+
+    client.execute(Command.write(Arguments.encodeAll("LPOP", "key")));
+
+    waitUntil(() -> first.countCommands("RJ.FORGET") == 1);
+  }
+
+  @Test
   void callIsNotSentToAThirdLeaderAfterTwoHaveEndedWithIt() throws Exception {
     first.isSilent = true;
     second.isSilent = true;

@@ -23,13 +23,13 @@ class CommandCostTest {
     replica.call("HSET {t}h f v");
     String request =
         "RJ.ONCE {t} token RJ.TXN {t} DO 2 INCR {t}c DO 4 HRANDFIELD {t}h %d WITHVALUES";
-    assertThat(replica.call(request.formatted(-100_000)).substring(0, 50))
-        .startsWith("ERR the reply has more than 200000 elements");
+    assertThat(replica.call(request.formatted(-500_000)).substring(0, 50))
+        .startsWith("ERR the reply has more than 1000000 elements");
     assertThat(replica.call("EXISTS {t}c")).isEqualTo("0");
 
     assertThat(replica.call(request.formatted(-1))).startsWith("TOKENREUSED");
 
-    String smallerRequest = request.formatted(-99_990).replace("token", "token2");
+    String smallerRequest = request.formatted(-499_990).replace("token", "token2");
     String reply = replica.call(smallerRequest);
     assertThat(replica.call(smallerRequest)).isEqualTo(reply);
     assertThat(replica.call("GET {t}c")).isEqualTo("1");

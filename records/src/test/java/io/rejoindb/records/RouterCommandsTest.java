@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches and transactions as single commands, within one group. */
 class RouterCommandsTest extends ServingFixture {
@@ -158,14 +157,12 @@ class RouterCommandsTest extends ServingFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A token stores at most 200,000 elements",
-      withExceptions = AssertionError.class)
   void transactionWithATokenReturnsAndDeletesAListOf210000Elements() {
     callAll(210, _ -> "RPUSH a" + " job".repeat(1_000));
 
-    assertThat(client.call("RJ.ONCE a t RJ.EXEC a DO 4 LRANGE a 0 -1 DO 2 DEL a"))
-        .endsWith(" job] 1]");
+    String transaction = "RJ.ONCE a t RJ.EXEC a DO 4 LRANGE a 0 -1 DO 2 DEL a";
+
+    assertThat(client.call(transaction)).endsWith(" job] 1]").isEqualTo(client.call(transaction));
   }
 
   /** Returns a transaction that depends on the present stamp of the key {@code a}. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a router sends to a group that is below its disk reserve. */
 class SpaceShortageTest {
@@ -26,25 +25,24 @@ class SpaceShortageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each token stores a copy of the value that its pop has removed",
-      withExceptions = AssertionError.class)
-  void popsWithTokensDoNotWriteTheQueueIntoTheReserve() {
-    int entryCount = replica.log.size();
+  void forgottenReplyIsDroppedButItsPopDoesNotRunAgain() {
+    assertThat(replica.call("RJ.ONCE queue token LPOP queue")).contains(JOB);
 
-    IntStream.range(0, JOB_COUNT)
-        .forEach(number -> replica.call("RJ.ONCE queue token" + number + " LPOP queue"));
+    assertThat(replica.call("RJ.FORGET queue token unknown")).isEqualTo("OK");
 
-    assertThat(
-            replica.log.stream().skip(entryCount).mapToInt(entry -> entry.payload().length).sum())
-        .as("bytes written below the reserve")
-        .isLessThan(JOB_COUNT * JOB.length() / 2);
+    assertThat(replica.call("RJ.ONCE queue token LPOP queue")).contains("reply forgotten");
+    assertThat(replica.call("LLEN queue")).isEqualTo(Integer.toString(JOB_COUNT - 1));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A batch is refused as a whole if any of its commands may add data",
-      withExceptions = AssertionError.class)
+  void batchEndsBeforeAStepThatMayAddData() {
+    assertThat(replica.call("RJ.ONCE queue t RJ.BATCH queue DO 2 DEL queue DO 3 SET queue 1"))
+        .isEqualTo("[1]");
+    assertThat(replica.call("RJ.ONCE queue u RJ.BATCH queue DO 3 SET queue 1 DO 2 DEL queue"))
+        .contains("short of disk space");
+  }
+
+  @Test
   void batchExecutesTheDeletionBeforeARead() {
     assertThat(replica.call("RJ.ONCE queue token RJ.BATCH queue DO 2 DEL queue DO 2 LLEN queue"))
         .isIn("[1]", "[1 0]");

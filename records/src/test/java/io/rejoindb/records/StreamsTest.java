@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What streams promise beyond the replies that are compared with Valkey's. */
 class StreamsTest {
@@ -148,9 +147,6 @@ class StreamsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A delivery does not end at the number of elements that a token can store",
-      withExceptions = AssertionError.class)
   void groupReadWithATokenReturnsEntriesOfManyFields() {
     fillStream(1_000, " f v".repeat(100));
 
@@ -159,15 +155,23 @@ class StreamsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A claim does not end at the number of bytes that a token can store",
-      withExceptions = AssertionError.class)
   void claimWithATokenReturnsLargeEntries() {
     fillStream(100, " f " + "v".repeat(250_000));
     IntStream.range(0, 5)
         .forEach(_ -> replica.call("XREADGROUP GROUP g c COUNT 20 STREAMS {t}s >"));
 
     assertThat(replica.call("RJ.ONCE {t} token XAUTOCLAIM {t}s g d 0 -")).contains("[1-0 [f v");
+  }
+
+  @Test
+  void groupReadAndClaimEndAtTheSameNumberOfElementsWithAndWithoutAToken() {
+    fillStream(2_000, " f v".repeat(100));
+
+    assertThat(replica.call("RJ.ONCE {t} a XREADGROUP GROUP g c COUNT 2000 STREAMS {t}s >"))
+        .contains("[1-1477 ")
+        .doesNotContain("[1-1478 ");
+    assertThat(replica.call("XREADGROUP GROUP g c COUNT 2000 STREAMS {t}s >")).contains("[1-1999 ");
+    assertThat(replica.call("XAUTOCLAIM {t}s g d 0 - COUNT 2000")).startsWith("[1-1478 ");
   }
 
   private void fillStream(int entryCount, String fields) {

@@ -9,6 +9,9 @@ public final class TokenErrors {
   /** A script cannot return this code. */
   private static final String PREFIX = "TOKENRESULT ";
 
+  /** {@code RJ.FORGET} keeps a shorter reply. */
+  public static final int MIN_FORGETTABLE_REPLY_BYTES = 256;
+
   private TokenErrors() {}
 
   public static Reply markError(Reply.SimpleError error) {

@@ -9,7 +9,7 @@ public final class DataGrowth {
   private static final Set<String> REMOVING_NAMES =
       Set.of(
           """
-          del unlink delifeq getdel flushall flushdb rj.flush rj.setcatalog expire pexpire expireat pexpireat
+          del unlink delifeq getdel flushall flushdb rj.flush rj.forget rj.setcatalog expire pexpire expireat pexpireat
           hdel hgetdel lpop rpop lmpop blpop brpop blmpop lrem ltrim spop srem
           zpopmin zpopmax zmpop bzpopmin bzpopmax bzmpop zrem zremrangebyrank zremrangebyscore
           zremrangebylex xdel xtrim xack
@@ -23,6 +23,11 @@ public final class DataGrowth {
     return mayAddData(words, /* isReplyStored= */ false);
   }
 
+  /** Like {@link #mayAddData(byte[][])}, for a step of a batch, whose token stores its reply. */
+  public static boolean mayStepAddData(byte[][] words) {
+    return mayAddData(words, /* isReplyStored= */ true);
+  }
+
   /** A token stores its command's reply, so a read under one adds a copy of what it returns. */
   private static boolean mayAddData(byte[][] words, boolean isReplyStored) {
     CommandSpec spec = CommandSpecs.find(words[0]);
@@ -34,7 +39,9 @@ public final class DataGrowth {
     }
     boolean areNestedRepliesStored = isReplyStored || spec.equals(CommandSpecs.ONCE);
     List<Invocation> nested = spec.listNestedCommands(words);
+    // A batch ends before a later step that may.
+    int stepCount = spec.getName().equals("rj.batch") ? 1 : nested.size();
     return nested.isEmpty()
-        || nested.stream().anyMatch(command -> mayAddData(command.words(), areNestedRepliesStored));
+        || nested.stream().limit(stepCount).anyMatch(command -> mayAddData(command.words(), areNestedRepliesStored));
   }
 }

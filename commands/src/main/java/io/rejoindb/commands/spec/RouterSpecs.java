@@ -27,6 +27,7 @@ final class RouterSpecs {
         .addRead("rj.watch", -2)
         .setKeys(ArgumentPositions.from(1, 1))
         .addFlags(ROUTER_ONLY, NO_MULTI);
+    group.addWrite("rj.forget", -3).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING);
     group.addRead("rj.wait", -3).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING);
     group.addRead("rj.scan", -3).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING);
     group.addRead("rj.owned", -3).addFlags(ROUTER_ONLY, NO_MULTI, NO_NESTING, SPANS_GROUP);

@@ -690,6 +690,11 @@ public final class Sequencer {
     }
 
     @Override
+    public boolean hasKeptReply() {
+      return queue.droppedCall == null;
+    }
+
+    @Override
     public boolean acceptsPackedReply() {
       return queue.getFirst().request.acceptsPackedReplies();
     }

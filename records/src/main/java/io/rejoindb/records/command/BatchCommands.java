@@ -1,5 +1,6 @@
 package io.rejoindb.records.command;
 
+import io.rejoindb.commands.spec.DataGrowth;
 import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.spec.RouterSyntax;
@@ -73,6 +74,9 @@ final class BatchCommands {
     long startWorkBytes = keyspace.getRows().getWorkBytes();
     long replyBytes = 0;
     for (Invocation step : steps) {
+      if (keyspace.isSpaceShort() && !replies.isEmpty() && DataGrowth.mayStepAddData(step.words())) {
+        break;
+      }
       Reply reply = tryExecuteInBatch(keyspace, step, replies.isEmpty());
       if (reply == null) {
         break;

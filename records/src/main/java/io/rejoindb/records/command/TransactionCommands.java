@@ -31,7 +31,18 @@ final class TransactionCommands {
         .addRead(
             CommandSpecs.TXN.resolveVariant(AccessRole.READ_ONLY),
             (keyspace, arguments) -> executeTxn(keyspace, arguments, true))
-        .addWrite("rj.once", this::executeOnce);
+        .addWrite("rj.once", this::executeOnce)
+        .addWrite("rj.forget", TransactionCommands::executeForget);
+  }
+
+  private static Reply executeForget(KeyspaceWriter keyspace, Arguments arguments) {
+    for (int index = TransactionSyntax.TOKEN_INDEX; index < arguments.getCount(); index++) {
+      keyspace
+          .getTokens()
+          .forgetReply(
+              TransactionSyntax.parseToken(arguments, index), keyspace.getOwnership()::servesSlot);
+    }
+    return Reply.OK;
   }
 
   private Reply executeTxn(KeyspaceReader keyspace, Arguments arguments, boolean isReadOnly) {

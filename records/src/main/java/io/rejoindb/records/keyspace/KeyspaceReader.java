@@ -58,6 +58,8 @@ public class KeyspaceReader {
   private @Nullable RowKey expectedRecordKey;
   private final Map<Class<?>, Object> requestCaches = new HashMap<>();
 
+  private boolean isSpaceShort;
+
   ReadTime time;
 
   public KeyspaceReader(RowReader rows, ReadTime time) {
@@ -81,6 +83,15 @@ public class KeyspaceReader {
     pinnedBytes = 0;
     resources = replyResources;
     requestCaches.clear();
+  }
+
+  /** Returns whether the current request may only remove data. */
+  public final boolean isSpaceShort() {
+    return isSpaceShort;
+  }
+
+  public final void setSpaceShort(boolean isShort) {
+    isSpaceShort = isShort;
   }
 
   /** Returns the instance of {@code type} that the commands of the current request share. */
@@ -128,7 +139,7 @@ public class KeyspaceReader {
               .formatted(RecordLimits.MAX_HELD_BYTES));
     }
     resources.reserveBytes(encodedBytes);
-    Reply reply = result.decodeReply();
+    Reply reply = result.decodeReply(resources::reserveBytes);
     resources.holdBytesWithoutLimit(ReplySizes.estimateHeapBytes(reply));
     return reply;
   }

@@ -1,5 +1,7 @@
 package io.rejoindb.records.keyspace;
 
+import io.rejoindb.commands.reply.ReplySizes;
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -37,8 +39,12 @@ import java.util.stream.Stream;
 public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   private static final byte[] ENCODED_OK = {};
 
-  /** Decoding makes objects of all elements, which take up to 16 times their encoded size. */
-  private static final int MAX_ELEMENT_COUNT = 200_000;
+  /** Decoding makes objects of all elements, for which a retry must be able to get the memory. */
+  private static final long MAX_ELEMENT_COUNT =
+      Math.min(1_000_000, RecordLimits.MAX_HELD_BYTES / ReplySizes.ELEMENT_OVERHEAD_BYTES);
+
+  /** A retry that lacks memory starts over, so its reservation grows in large steps. */
+  private static final long RESERVATION_STEP_BYTES = 4 << 20;
 
   /** Encodes {@code reply}, and throws a {@link CommandException} if it is too large to store. */
   public static TokenResult of(int slot, long fingerprint, Reply reply) {
@@ -61,11 +67,21 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
   }
 
   public Reply decodeReply() {
+    return decodeReply(_ -> {});
+  }
+
+  /** Tells {@code memoryReserver} the heap of a large reply before it is allocated. */
+  Reply decodeReply(LongConsumer memoryReserver) {
     if (encodedReply.length == 0) {
       return Reply.OK;
     }
     ByteBuf encoded = Unpooled.wrappedBuffer(encodedReply);
-    Reply reply = requireNonNull(new ReplyDecoder().decode(encoded));
+    Reply reply = requireNonNull(new ReplyDecoder().decode(encoded, null, heapBytes -> {
+      if (heapBytes > Math.max(encodedReply.length, RESERVATION_STEP_BYTES)) {
+        memoryReserver.accept(Math.ceilDiv(heapBytes, RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
+      }
+      return true;
+    }));
     if (slot == SlotTag.ABSENT) {
       return LegacyFormat.inferPairs(reply);
     }

@@ -1,5 +1,8 @@
 package io.rejoindb.records.keyspace;
 
+import java.util.function.IntPredicate;
+import io.rejoindb.resp.TokenErrors;
+import io.rejoindb.resp.Reply;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.syntax.CommandException;
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * new without a lookup, and shares one run row with the others of its stream in the same log entry.
  * The runs of a stream never overlap. Any other token gets a single row.
  *
+ * <p>A large reply always has a single row, which {@link #forgetReply} overwrites without a read.
+ *
  * <p>Each result names its slot. A token has several results only if it was also used in another
  * group, from which a slot has been imported.
  */
@@ -45,6 +50,8 @@ public final class TokenTable {
   private static final int NUMBER_OFFSET = 1 + 2 * Long.BYTES;
   private static final int SEQUENCED_LENGTH = NUMBER_OFFSET + Long.BYTES;
   private static final int MAX_CACHED_STREAM_COUNT = 16_384;
+  private static final int MAX_FORGETTABLE_COUNT = 65_536;
+  private static final Reply FORGOTTEN_REPLY = Reply.error("UNKNOWNOUTCOME reply forgotten");
   private static final byte[] NO_RESULTS = {};
   private static final int KIND_OFFSET = 1 + Long.BYTES;
   private static final byte KIND_SINGLE = 's';
@@ -57,6 +64,9 @@ public final class TokenTable {
   private final Consumer<Runnable> undoLog;
   private final LinkedHashMap<UUID, TokenStream> streams = new LinkedHashMap<>(16, 0.75f, true);
   private final List<TokenStream> streamsWithPendingRuns = new ArrayList<>();
+
+  /** The latest large replies of this session, by token. */
+  private final SequencedMap<RowKey, LargeReply> forgettableReplies = new LinkedHashMap<>();
 
   /** The most recently used of {@link #streams}. Consecutive requests tend to share it. */
   private @Nullable TokenStream lastStream;
@@ -126,7 +136,10 @@ public final class TokenTable {
     return results;
   }
 
-  /** Stores a result of another group, for a whole window from now on. */
+  /**
+   * Stores a result of another group, for a whole window from now on. It has counted towards that
+   * group's limit, and must not stop the writes of this one.
+   */
   public void importResult(StoredToken imported) {
     byte[] row = overlay.getValue(createSingleKey(metadata.tokenGeneration, imported.token));
     // The other group may have run the command again after its window. The first result of a row
@@ -137,7 +150,10 @@ public final class TokenTable {
         .limit(1)
         .noneMatch(
             result -> Arrays.equals(result.encodedReply(), imported.result.encodedReply()))) {
+      long generationBytes = metadata.tokenGenerationBytes;
       storeResult(imported.token, imported.result, row == null ? NO_RESULTS : row);
+      metadata.tokenGenerationBytes = generationBytes;
+      forgettableReplies.remove(new RowKey(imported.token));
     }
   }
 
@@ -173,16 +189,56 @@ public final class TokenTable {
       undoLog.accept(withheldResults::pollLastEntry);
     } else {
       storeResult(token, result, NO_RESULTS);
+      if (isForgettable(result)) {
+        RowKey key = new RowKey(token);
+        forgettableReplies.put(
+            key,
+            new LargeReply(
+                metadata.tokenGeneration,
+                result.slot(),
+                result.fingerprint(),
+                result.getEncodedSize()));
+        undoLog.accept(() -> forgettableReplies.remove(key));
+      }
+    }
+  }
+
+  private static boolean isForgettable(TokenResult result) {
+    return result.encodedReply().length >= TokenErrors.MIN_FORGETTABLE_REPLY_BYTES;
+  }
+
+  /**
+   * Replaces the reply of {@code token} by an error. The token stays, so a delayed attempt does not
+   * run again. A reply that is small, old or from another leader is kept.
+   */
+  public void forgetReply(byte[] token, IntPredicate isSlotServed) {
+    RowKey key = new RowKey(token);
+    LargeReply reply = forgettableReplies.remove(key);
+    if (reply == null
+        || reply.generation < metadata.tokenGeneration - 1
+        || !isSlotServed.test(reply.slot)) {
+      return;
+    }
+    undoLog.accept(() -> forgettableReplies.put(key, reply));
+    TokenResult result = TokenResult.of(reply.slot, reply.fingerprint, FORGOTTEN_REPLY);
+    overlay.putRow(
+        createSingleKey(reply.generation, token),
+        result.encode(ByteBuffer.allocate(result.getEncodedSize())).array());
+    if (reply.generation == metadata.tokenGeneration) {
+      metadata.tokenGenerationBytes -= reply.encodedSize - result.getEncodedSize();
     }
   }
 
   private void storeResult(byte[] token, TokenResult result, byte[] currentSingleRow) {
     TokenStream stream = findStream(token);
-    if (stream != null && getNumber(token) > stream.highestNumber) {
-      // The work ends the entry, so a run row has at most one large reply.
+    boolean isNewest = stream != null && getNumber(token) > stream.highestNumber;
+    if (stream != null && isNewest) {
+      // The work ends the entry, which bounds a run row.
       overlay.countWork(result.getEncodedSize());
       scheduleRun(stream);
       stream.highestNumber = getNumber(token);
+    }
+    if (stream != null && isNewest && !isForgettable(result)) {
       stream.pendingRun.add(new NumberedResult(stream.highestNumber, result));
       undoLog.accept(stream.pendingRun::removeLast);
       metadata.tokenGenerationBytes += (long) Long.BYTES + result.getEncodedSize();
@@ -277,6 +333,9 @@ public final class TokenTable {
     }
     streamsWithPendingRuns.clear();
 
+    while (forgettableReplies.size() > MAX_FORGETTABLE_COUNT) {
+      forgettableReplies.pollFirstEntry();
+    }
     while (streams.size() > MAX_CACHED_STREAM_COUNT) {
       streams.pollFirstEntry();
     }
@@ -375,6 +434,8 @@ public final class TokenTable {
   private static ByteBuffer allocateKey(long generation, byte kind, int suffixLength) {
     return RowFamily.TOKEN.allocateKey(Long.BYTES + 1 + suffixLength).putLong(generation).put(kind);
   }
+
+  private record LargeReply(long generation, int slot, long fingerprint, int encodedSize) {}
 
   private record NumberedResult(long number, TokenResult result) {}
 

@@ -82,6 +82,7 @@ public final class Request {
   private @Nullable Reply tokenError;
   private boolean wasSlotUnavailable;
   private boolean hasStarted;
+  private boolean isSpaceShort;
 
   private @Nullable Outcome outcome;
   private boolean isInFlight;
@@ -408,6 +409,7 @@ public final class Request {
     ReplyResources resources = memory == null ? null : memory.getResources();
     reply = position.findEarlierRefusal();
     keyspace.beginRequest(resources);
+    keyspace.setSpaceShort(isSpaceShort);
     wasSlotUnavailable = reply == null && !isServedUnder(keyspace.getOwnership());
     if (wasSlotUnavailable) {
       discardReply();
@@ -460,6 +462,11 @@ public final class Request {
         && !RequestSequence.isNotApplied(reply)) {
       listener.onWriteExecuted(firstCommand, reply, isSnapshotRead);
     }
+  }
+
+  /** Sets whether the group executes only reads and deletions. */
+  public void setSpaceShort(boolean isShort) {
+    isSpaceShort = isShort;
   }
 
   /** Returns false after refusing a request whose deadline has passed before its first attempt. */

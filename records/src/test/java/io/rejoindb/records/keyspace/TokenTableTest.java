@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenTableTest {
   private static final TokenResult RESULT = TokenResult.of(0, 7, Reply.OK);
@@ -124,9 +123,6 @@ class TokenTableTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Imported results count towards the limit of the target's own tokens",
-      withExceptions = AssertionError.class)
   void importedResultsLeaveRoomForNewTokens() {
     TokenPolicy policy = new TokenPolicy(TokenPolicy.DEFAULT.window(), 1_000);
     KeyspaceWriter target = new KeyspaceWriter(keyspace.overlay, policy, new OwnershipCache());
@@ -137,6 +133,26 @@ class TokenTableTest {
     }
 
     assertThatNoException().isThrownBy(target.getTokens()::checkCapacity);
+  }
+
+  @Test
+  void forgottenRepliesLeaveRoomForNewTokensAndALaterLeaderKnowsTheirTokens() {
+    TokenPolicy policy = new TokenPolicy(TokenPolicy.DEFAULT.window(), 20_000);
+    KeyspaceWriter writer = new KeyspaceWriter(keyspace.overlay, policy, new OwnershipCache());
+    TokenResult large = TokenResult.of(0, 7, Reply.bulk("x".repeat(10_000)));
+    for (int number = 0; number < 100; number++) {
+      writer.beginRequest(null);
+      writer.getTokens().checkCapacity();
+      writer.getTokens().addResult(createToken(number), large);
+      writer.getTokens().forgetReply(createToken(number - 1), _ -> true);
+      writer.getEntries().sealEntry();
+    }
+
+    TokenTable later = startServerSession().getTokens();
+    assertThat(later.findResults(createToken(98)).getFirst().decodeReply())
+        .isInstanceOf(Reply.SimpleError.class);
+    assertThat(later.findResults(createToken(99)).getFirst().encodedReply())
+        .isEqualTo(large.encodedReply());
   }
 
   private KeyspaceWriter startServerSession() {

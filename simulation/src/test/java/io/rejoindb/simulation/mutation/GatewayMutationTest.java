@@ -36,6 +36,7 @@ class GatewayMutationTest extends SeededMutationTest {
           each attempt has a new token ~ client.Call ~ if (token == null) { ~ if (true) { ~ GatewayWritesApplyOnce
           a token is dropped in a slot move ~ client.Call ~ lastFailure = new ErrorReplyException(error); ~ token = null; ~ GatewayWritesApplyOnce
           a call that leaves a slow one gets a new token ~ client.Call ~ moveCount++; ~ token = null; ~ GatewayWritesApplyOnce
+          a dropped reply is acknowledged ~ client.Call ~ && (!getRouter().isProxy() || (listener != null && listener.hasKeptReply())) ~ && true ~ GatewayHidesFaults
           a batch runs in reverse ~ BatchCommands ~ long replyBytes = 0; ~ long replyBytes = 0; steps = steps.stream().allMatch(each -> each.spec().getName().equals("append")) ? steps.reversed() : steps; ~ GatewayIsLinearizable
           a stamp has no version ~ WatchStamps ~ Long.toString(version) ~ "1" ~ GatewayWatchHolds
           a page passes another group's slots ~ ScanCommands ~ served.toBits().nextClearBit(servedSlot) ~ served.toBits().length() ~ GatewayCoversAllSlots

@@ -139,6 +139,7 @@ final class TurnRunner {
       return Step.EXECUTED;
     }
     String shortage = port.findSpaceShortage();
+    request.setSpaceShort(shortage != null);
     if (shortage != null
         && !hasStarted(queue)
         && request.listArguments().stream().anyMatch(DataGrowth::mayAddData)) {

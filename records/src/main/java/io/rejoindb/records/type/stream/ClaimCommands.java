@@ -98,13 +98,19 @@ final class ClaimCommands {
       }
     }
     ConsumerGroup group = openGroup(keyspace, arguments);
+    EntryBudget budget = new EntryBudget(group.stream, 1);
     StreamId nextId = findFirstPendingId(group, ids);
     for (long scannedCount = 0;
         nextId != null
+            && !budget.isExhausted()
             && scannedCount < SCAN_FACTOR * maxCount
             && claim.claimedEntries.size() + claim.deletedIds.size() < maxCount;
         scannedCount++) {
+      int claimedCount = claim.claimedEntries.size();
       claim.claimEntry(group, nextId);
+      if (claim.claimedEntries.size() > claimedCount && !claim.returnsIds) {
+        budget.addEntry(nextId);
+      }
       nextId = findFirstPendingId(group, IdRange.after(nextId));
     }
     claim.save(group);

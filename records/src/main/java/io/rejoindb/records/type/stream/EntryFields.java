@@ -41,11 +41,14 @@ final class EntryFields {
     return visitWords(index -> value[index], value.length, _ -> {});
   }
 
+  static int countWords(KeyspaceReader keyspace, StoredElement element) {
+    return visitWords(
+        index -> element.readValueByte(keyspace, index), element.getValueLength(), _ -> {});
+  }
+
   /** Returns the words of {@code element} as an array, of which any part may be streamed. */
   static Reply readWords(KeyspaceReader keyspace, StoredElement element) {
-    int wordCount =
-        visitWords(
-            index -> element.readValueByte(keyspace, index), element.getValueLength(), _ -> {});
+    int wordCount = countWords(keyspace, element);
     return new WordReader(element).readAggregate(keyspace, wordCount, Reply.AggregateKind.ARRAY);
   }
 

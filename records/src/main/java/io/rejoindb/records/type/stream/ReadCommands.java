@@ -19,20 +19,18 @@ final class ReadCommands {
   /** Keeps the pending entries of one {@code XREADGROUP} within the limit on written bytes. */
   private static final long MAX_DELIVERY_COUNT = 10_000;
 
-  /** These two keep a reply within what a token can store, as it must through a gateway. */
   private static final long DEFAULT_DELIVERY_COUNT = 1_000;
 
-  private static final long MAX_DELIVERY_BYTES = 8 << 20;
 
   /** Bounds the entries that {@code XREADGROUP} returns of one stream. */
-  private record BatchLimit(long maxCount, long maxBytes) {
+  private record BatchLimit(long maxCount, int streamCount) {
     /** Returns the ids with the first of {@code ranks}, up to the one that reaches a limit. */
     List<StreamId> selectIds(StoredStream stream, Section section, RankRange ranks) {
       List<StreamId> ids = section.listIds(ranks.slice(0, maxCount));
       int count = 0;
-      for (long byteCount = 0; count < ids.size() && byteCount < maxBytes; count++) {
-        byteCount +=
-            stream.elements.getValueLength(StreamSchema.toBytes(ids.get(count).toString()));
+      EntryBudget budget = new EntryBudget(stream, streamCount);
+      for (; count < ids.size() && !budget.isExhausted(); count++) {
+        budget.addEntry(ids.get(count));
       }
       return ids.subList(0, count);
     }
@@ -110,7 +108,7 @@ final class ReadCommands {
     BatchLimit limit =
         new BatchLimit(
             Math.min(read.maxCount(), Math.max(1, totalCount / read.keyCount())),
-            MAX_DELIVERY_BYTES / read.keyCount());
+            read.keyCount());
     List<Reply> keysAndEntries = new ArrayList<>();
     for (int index = 0; index < read.keyCount(); index++) {
       int keyIndex = read.firstKeyIndex() + index;

@@ -104,6 +104,17 @@ final class StoredStream {
     return Reply.array(id.toReply(), Reply.array(fields));
   }
 
+  /** Returns the number of field names and values of an entry, or 0 if it has been deleted. */
+  int countWords(StreamId id) {
+    byte[] name = StreamSchema.toBytes(id.toString());
+    StoredElement element = elements.findStoredElement(name);
+    if (element != null) {
+      return EntryFields.countWords(elements.getKeyspace(), element);
+    }
+    byte[] value = elements.findPackedValue(name);
+    return value == null ? 0 : EntryFields.countWords(value);
+  }
+
   /** Returns the entries with {@code ranks}. It must precede any change of this stream. */
   Reply readEntries(RankRange ranks) {
     return CollectionReplies.readRanked(
