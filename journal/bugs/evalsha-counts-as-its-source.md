@@ -6,6 +6,8 @@
 
 **Cause.** Each digest is replaced by its source on arrival. The transaction then counts, and sends, every copy.
 
-**Open.** No fix has been tried yet. `RJ.EXEC` and `RJ.BATCH` should carry each distinct source once, which changes the router protocol.
+**Fix.** A transaction counts each source once, at gateways and replicas. If its `RJ.EXEC` would be too large, a gateway sends each source once, in a `SOURCE` clause. Smaller ones keep the old form, which a leader of 0.3.0 understands.
 
-**Test.** `GatewayCommandsTest.transactionCallsALargeScript1000Times`, expected to fail.
+**Cost.** None for transactions that worked. A pipeline's batches still carry each copy, so they have few commands.
+
+**Test.** `GatewayCommandsTest.transactionCallsALargeScript1000Times`.

@@ -186,17 +186,17 @@ class GatewayCommandsTest {
 
   /** BullMQ adds a flow with one such call for each child. */
   @Test
-  @ExpectedToFail(
-      value = "Each EVALSHA is replaced by its source, and counts with that size",
-      withExceptions = AssertionError.class)
   void transactionCallsALargeScript1000Times() throws Exception {
-    TextConnection client = connect(startCluster().startGateway("--timeout=1m"));
-    String digest = client.call("SCRIPT LOAD return(1)--" + "x".repeat(22 << 10));
-    client.call("MULTI");
-    client.sendPipeline(
-        Collections.nCopies(1_000, "EVALSHA " + digest + " 1 a").toArray(String[]::new));
+    LocalCluster cluster = startCluster();
+    for (String option : List.of("--threads=1", "--namespace=jobs")) {
+      TextConnection client = connect(cluster.startGateway("--timeout=1m", option));
+      String digest = client.call("SCRIPT LOAD return(1)--" + "x".repeat(22 << 10));
+      client.sendPipeline("MULTI", "EVAL return(2) 1 a", "GET a");
+      client.sendPipeline(
+          Collections.nCopies(1_000, "EVALSHA " + digest + " 1 a").toArray(String[]::new));
 
-    assertThat(client.call("EXEC")).startsWith("[1, 1, ");
+      assertThat(client.call("EXEC")).startsWith("[2, nil, 1, 1, ");
+    }
   }
 
   /** Celery subscribes to one channel for each task of a group. */

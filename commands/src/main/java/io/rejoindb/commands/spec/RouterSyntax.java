@@ -1,5 +1,7 @@
 package io.rejoindb.commands.spec;
 
+import io.rejoindb.commands.syntax.CommandException;
+import io.rejoindb.commands.syntax.Numbers;
 import io.rejoindb.commands.syntax.Arguments;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +13,7 @@ import java.util.function.Consumer;
  *
  * <pre>
  * RJ.BATCH key [DO count command [argument...]]...
- * RJ.EXEC key [WATCH key stamp]... [DO count command [argument...]]...
+ * RJ.EXEC key [SOURCE script]... [WATCH key stamp]... [DO count command [argument...]]...
  * </pre>
  */
 public final class RouterSyntax {
@@ -31,7 +33,11 @@ public final class RouterSyntax {
   public static ExecClauses parseExec(Arguments arguments) {
     Consumer<byte[]> slotCheck = createSlotCheck(arguments);
     List<WatchClause> watches = new ArrayList<>();
+    List<byte[]> sources = new ArrayList<>();
     int index = 2;
+    for (; index < arguments.getCount() && arguments.isKeyword(index, "SOURCE"); index += 2) {
+      sources.add(arguments.getBytes(index + 1));
+    }
     for (;
         index < arguments.getCount() && arguments.getKeyword(index).equals("WATCH");
         index += 3) {
@@ -40,7 +46,24 @@ public final class RouterSyntax {
       slotCheck.accept(key);
       watches.add(new WatchClause(key, arguments.getBytes(index + 2)));
     }
-    return new ExecClauses(watches, TransactionSyntax.parseSteps(arguments, index, slotCheck));
+    List<Invocation> steps = TransactionSyntax.parseSteps(arguments, index, slotCheck);
+    if (!sources.isEmpty()) {
+      steps.forEach(step -> resolveSource(step, sources));
+    }
+    return new ExecClauses(watches, steps);
+  }
+
+  /** With {@code SOURCE} clauses, each script has the index of one in place of its source. */
+  private static void resolveSource(Invocation step, List<byte[]> sources) {
+    if (ScriptSyntax.hasSource(step.spec())) {
+      long sourceIndex = Numbers.requireLong(step.words()[1]);
+      if (sourceIndex < 0 || sourceIndex >= sources.size()) {
+        throw new CommandException(
+            "ERR the index of SOURCE is %d; expected 0 to %d"
+                .formatted(sourceIndex, sources.size() - 1));
+      }
+      step.words()[1] = sources.get((int) sourceIndex);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.rejoindb.commands.spec;
 
+import java.util.Set;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
@@ -11,6 +12,9 @@ import java.util.Objects;
 public final class ScriptSyntax {
   public static final int FIRST_KEY_INDEX = 3;
   public static final String NO_SCRIPT_MESSAGE = "NOSCRIPT No matching script.";
+
+  private static final Set<String> SOURCE_COMMAND_NAMES =
+ Set.of("eval", "eval_ro", "rj.eval", "rj.eval_ro");
 
   private ScriptSyntax() {}
 
@@ -47,6 +51,11 @@ public final class ScriptSyntax {
           .filter(Objects::nonNull)
           .forEach(spec -> checkScriptIsResolved(spec.getName()));
     }
+  }
+
+  /** Returns whether the first argument of {@code spec} is the source of a script. */
+  public static boolean hasSource(CommandSpec spec) {
+    return SOURCE_COMMAND_NAMES.contains(spec.getName());
   }
 
   /** Returns whether a word starts like the name of a script command, which few do. */

@@ -1,5 +1,10 @@
 package io.rejoindb.connection.session;
 
+import io.rejoindb.commands.spec.ScriptSyntax;
+import io.rejoindb.commands.spec.Invocation;
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
 import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.Reply;
@@ -51,6 +56,10 @@ public final class Transaction<C> {
   private final Reservation reservation;
   private final Executor<C> executor;
   private @Nullable List<QueuedCommand<C>> queue;
+
+
+  /** The queued scripts. Each {@code EVALSHA} of one has been given the same array. */
+  private @Nullable Set<byte[]> scriptSources;
 
   private long sizeBytes;
 
@@ -106,6 +115,7 @@ public final class Transaction<C> {
     }
     sizeBytes = 0;
     reservation.release();
+    scriptSources = null;
     refusal = error;
     return true;
   }
@@ -128,6 +138,7 @@ public final class Transaction<C> {
   public void markFailed() {
     if (queue != null) {
       hasFailed = true;
+      scriptSources = null;
       queue.clear();
       sizeBytes = 0;
     }
@@ -141,6 +152,18 @@ public final class Transaction<C> {
   /** Queues a data command that takes {@code commandBytes} of memory, and returns its exchange. */
   public Exchange queueCommand(C command, long commandBytes) {
     return addToQueue(new QueuedRequest<>(command), commandBytes);
+  }
+
+  /** Like {@link #queueCommand(Object, long)}, but counts the source of a script only once. */
+  public Exchange queueCommand(C command, long commandBytes, Invocation invocation) {
+    if (!ScriptSyntax.hasSource(invocation.spec()) || hasFailed || refusal != null) {
+      return queueCommand(command, commandBytes);
+    }
+    if (scriptSources == null) {
+      scriptSources = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    byte[] source = invocation.words()[1];
+    return queueCommand(command, commandBytes - (scriptSources.add(source) ? 0 : source.length));
   }
 
   public Exchange queueAction(Supplier<Reply> action, long actionBytes) {
@@ -173,6 +196,7 @@ public final class Transaction<C> {
   /** Ends the transaction, if there is one, and forgets the watched keys. */
   public void discard() {
     queue = null;
+    scriptSources = null;
     unwatchKeys();
     sizeBytes = 0;
     actionCount = 0;

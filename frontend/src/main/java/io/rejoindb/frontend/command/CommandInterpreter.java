@@ -1,5 +1,6 @@
 package io.rejoindb.frontend.command;
 
+import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
@@ -133,7 +134,7 @@ public final class CommandInterpreter {
     }
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
     if (client.getTransaction().isOpen()) {
-      return client.getTransaction().queueCommand(request, request.getSizeBytes());
+      return client.getTransaction().queueCommand(request, request.getSizeBytes(), new Invocation(command, arguments));
     }
     if (command.hasFlag(CommandFlag.PUBLISHES)) {
       UnaryOperator<Reply> mapper =

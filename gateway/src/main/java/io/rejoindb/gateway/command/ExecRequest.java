@@ -1,5 +1,9 @@
 package io.rejoindb.gateway.command;
 
+import static java.util.Objects.requireNonNull;
+import io.rejoindb.commands.spec.ScriptSyntax;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
 
 import io.rejoindb.client.SlotKeys;
@@ -16,6 +20,8 @@ import java.util.List;
 final class ExecRequest extends ClientRequest {
   private static final byte[] EXEC = encodeWord("RJ.EXEC");
   private static final byte[] READ_EXEC = encodeWord("RJ.EXEC_RO");
+
+  private static final byte[] SOURCE = encodeWord("SOURCE");
 
   private final int slot;
   private final List<KeyedCommand> commands;
@@ -51,18 +57,36 @@ final class ExecRequest extends ClientRequest {
       }
       return;
     }
-    List<byte[]> words = new ArrayList<>();
-    words.add(isWrite ? EXEC : READ_EXEC);
-    words.add(SlotKeys.getKey(slot));
-    watchedKeys.addConditions(words);
-    commands.forEach(command -> ReplicaCommands.addStep(words, command.words()));
+    byte[][] words = encodeRequest(/* sharesSources= */ false);
     sendCommand(
         slot,
         SlotCommand.Kind.selectBatchable(isWrite),
-        words.toArray(byte[][]::new),
+        // Release 0.3.0 does not know shared sources.
+        ReplicaCommands.isTooLarge(words) ? encodeRequest(/* sharesSources= */ true) : words,
         reply ->
             complete(
                 KeyedCommand.mapReplies(
                     commands.stream().map(KeyedCommand::replyMapper).toList(), reply)));
+  }
+
+  private byte[][] encodeRequest(boolean sharesSources) {
+    List<byte[]> words = new ArrayList<>(List.of(isWrite ? EXEC : READ_EXEC, SlotKeys.getKey(slot)));
+    List<byte[]> steps = new ArrayList<>();
+    IdentityHashMap<byte[], byte[]> indexesBySource = new IdentityHashMap<>(0);
+    for (KeyedCommand command : commands) {
+      byte[][] step = command.words();
+      if (sharesSources && ScriptSyntax.hasSource(command.spec())) {
+        if (!indexesBySource.containsKey(step[1])) {
+          indexesBySource.put(step[1], encodeWord(Integer.toString(indexesBySource.size())));
+          Collections.addAll(words, SOURCE, step[1]);
+        }
+        step = step.clone();
+        step[1] = requireNonNull(indexesBySource.get(step[1]));
+      }
+      ReplicaCommands.addStep(steps, step);
+    }
+    watchedKeys.addConditions(words);
+    words.addAll(steps);
+    return words.toArray(byte[][]::new);
   }
 }

@@ -1,5 +1,7 @@
 package io.rejoindb.gateway.ordering;
 
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.resp.RequestLimits;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayList;
@@ -12,7 +14,27 @@ public final class ReplicaCommands {
   private static final byte[] READ_BATCH = encodeWord("RJ.BATCH_RO");
   private static final byte[] DO = encodeWord("DO");
 
+  /** {@code RJ.ONCE}, a key and the token. */
+  private static final int TOKEN_WORD_COUNT = 3;
+
+  private static final int MAX_TOKEN_BYTES = Arguments.MAX_KEY_BYTES + 256;
+
   private ReplicaCommands() {}
+
+  /** Returns whether a replica would refuse {@code words}, once they are enclosed in a token. */
+  public static boolean isTooLarge(byte[][] words) {
+    RequestLimits limits = RequestLimits.DEFAULT;
+    return words.length > limits.maxArgumentCount() - TOKEN_WORD_COUNT
+        || countBytes(words) > limits.maxRequestBytes() - MAX_TOKEN_BYTES;
+  }
+
+  static long countBytes(byte[][] words) {
+    long byteCount = 0;
+    for (byte[] word : words) {
+      byteCount += word.length;
+    }
+    return byteCount;
+  }
 
   public static byte[] encodeWord(String text) {
     return text.getBytes(US_ASCII);

@@ -417,7 +417,7 @@ public final class Sequencer {
       answerFirstCommand(queue, OverloadErrors.createError(STALLED_GROUP_REASON));
     } else if (command.refusal != null) {
       answerFirstCommand(queue, command.refusal);
-    } else if (queue.isFirstTooLarge()) {
+    } else if (ReplicaCommands.isTooLarge(command.words)) {
       if (command.kind.isWrite) {
         stopWritesBehind(command);
       }

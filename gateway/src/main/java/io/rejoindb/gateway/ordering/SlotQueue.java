@@ -21,11 +21,6 @@ final class SlotQueue {
   /** {@code DO} and its count. */
   private static final int STEP_WORD_COUNT = 2;
 
-  /** {@code RJ.ONCE}, a key and the token. */
-  private static final int TOKEN_WORD_COUNT = 3;
-
-  private static final int MAX_TOKEN_BYTES = Arguments.MAX_KEY_BYTES + 256;
-
   final int slot;
 
   /** Null unless a call is in flight. */
@@ -103,10 +98,10 @@ final class SlotQueue {
       isBatchingSuspended = false;
       return command.words;
     }
-    long byteCount = countBytes(command);
+    long byteCount = ReplicaCommands.countBytes(command.words);
     int wordCount = command.words.length;
     for (command = command.next; command != null; command = command.next) {
-      byteCount += countBytes(command);
+      byteCount += ReplicaCommands.countBytes(command.words);
       wordCount += STEP_WORD_COUNT + command.words.length;
       if (!command.kind.isBatchable
           || (command.kind.isWrite && !hasSentWrite)
@@ -129,20 +124,5 @@ final class SlotQueue {
       commands.add(command.words);
     }
     return ReplicaCommands.encodeBatch(commands, SlotKeys.getKey(slot), hasSentWrite);
-  }
-
-  /** Returns whether a replica would refuse the first command, once it is enclosed in a token. */
-  boolean isFirstTooLarge() {
-    RequestLimits limits = RequestLimits.DEFAULT;
-    return getFirst().words.length > limits.maxArgumentCount() - TOKEN_WORD_COUNT
-        || countBytes(getFirst()) > limits.maxRequestBytes() - MAX_TOKEN_BYTES;
-  }
-
-  private static long countBytes(SlotCommand command) {
-    long byteCount = 0;
-    for (byte[] word : command.words) {
-      byteCount += word.length;
-    }
-    return byteCount;
   }
 }

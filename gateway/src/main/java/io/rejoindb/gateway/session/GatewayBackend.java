@@ -144,8 +144,8 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
             : exchange;
       }
       RequestPlanner.checkQueueable(spec, words);
-      return transaction.queueCommand(
-          new Invocation(spec, words), CommandSizes.estimateHeapBytes(words));
+      Invocation invocation = new Invocation(spec, words);
+      return transaction.queueCommand(invocation, CommandSizes.estimateHeapBytes(words), invocation);
     } catch (CommandException refusal) {
       return localInterpreter.rejectCommand(refusal.toReply());
     }
