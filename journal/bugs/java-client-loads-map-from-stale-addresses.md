@@ -6,6 +6,8 @@
 
 **Cause.** Each dispatcher has its own `TopologyLoader`, which asks only the seeds and the members in its own last map. It learns neither the other loaders' members nor the leaders that redirections have named.
 
-**Open.** No fix has been tried yet. All loaders of a client should share their members and the current leaders.
+**Fix.** All loaders of a client or gateway share the members of the latest map, and the last four leaders that any of them has confirmed (`KnownServers`). Each load asks one of each, beside the seeds.
 
-**Tests.** `RejoinClientTest.findsAnIdleGroupAfterAllMembersHaveMoved` and `firstLargeCallDoesNotNeedTheSeed`, expected to fail.
+**Cost.** Up to one more connection for each load.
+
+**Tests.** `RejoinClientTest.findsAnIdleGroupAfterAllMembersHaveMoved` and `firstLargeCallDoesNotNeedTheSeed`. As expected failures they waited for 3 s; they now wait for the call's own timeout.

@@ -24,6 +24,7 @@ final class ClusterIdentity {
   private static final String RANGES_SEPARATOR = "/";
 
   final SlotEpochs slotEpochs = new SlotEpochs();
+  final KnownServers knownServers = new KnownServers();
 
   private final AtomicReference<@Nullable String> clusterId;
   private final ConcurrentHashMap<Integer, Watermark> watermarks = new ConcurrentHashMap<>();

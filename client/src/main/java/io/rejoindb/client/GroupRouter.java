@@ -217,11 +217,18 @@ final class GroupRouter implements LeaderSearch.Listener {
   void onCallSucceeded(ServerAddress source) {
     hasSucceeded = true;
     hasProgressed = true;
-    isLeaderConfirmed = isLeaderConfirmed || source.equals(leader);
+    if (!isLeaderConfirmed && source.equals(leader)) {
+ confirmLeader(source);
+}
     if (search != null && source.equals(leader)) {
       context.probeDelay().recordNeedlessProbe(context.getNanos());
       postponeSearch();
     }
+  }
+
+  private void confirmLeader(ServerAddress address) {
+    isLeaderConfirmed = true;
+    context.identity().knownServers.recordLeader(groupId, address);
   }
 
   void addMembers(List<ServerAddress> addresses) {
@@ -255,7 +262,7 @@ final class GroupRouter implements LeaderSearch.Listener {
     postponeSearch();
     routingFailure = null;
     setLeader(address);
-    isLeaderConfirmed = true;
+    confirmLeader(address);
     connections.closeStaleConnections(context.getNanos());
   }
 

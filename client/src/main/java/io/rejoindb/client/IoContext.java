@@ -25,6 +25,17 @@ record IoContext(
   }
 
   void scheduleTask(long delayNanos, Runnable task) {
-    host.getEventLoop().schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    host.getEventLoop().schedule(() -> runReportingFailure(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  /** The future of a timer or a continuation keeps its exception, and nobody reads it. */
+  static void runReportingFailure(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      System.getLogger(RejoinClient.class.getName())
+          .log(System.Logger.Level.ERROR, "a task of the client's I/O thread failed", failure);
+      throw failure;
+    }
   }
 }

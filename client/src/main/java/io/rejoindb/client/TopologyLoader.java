@@ -30,7 +30,7 @@ final class TopologyLoader {
 
   private final IoContext context;
   private final Consumer<List<GroupLayout>> listener;
-  private List<ServerAddress> knownMembers = List.of();
+  private final KnownServers knownServers;
   private long lastStartNanos;
   private boolean isSupplierRunning;
   private @Nullable Throwable lastFailure;
@@ -38,6 +38,7 @@ final class TopologyLoader {
   TopologyLoader(IoContext context, Consumer<List<GroupLayout>> listener) {
     this.context = context;
     this.listener = listener;
+    this.knownServers = context.identity().knownServers;
     this.lastStartNanos = context.getNanos() - MIN_INTERVAL_NANOS;
   }
 
@@ -49,7 +50,7 @@ final class TopologyLoader {
   void requestLoad() {
     long nowNanos = context.getNanos();
     long intervalNanos =
-        Math.max(MIN_INTERVAL_NANOS, knownMembers.size() * INTERVAL_NANOS_PER_MEMBER);
+        Math.max(MIN_INTERVAL_NANOS, knownServers.getMembers().size() * INTERVAL_NANOS_PER_MEMBER);
     if (isSupplierRunning || nowNanos - lastStartNanos < intervalNanos) {
       return;
     }
@@ -58,13 +59,14 @@ final class TopologyLoader {
             () ->
                 context.settings().seedSupplier().get().stream().map(ServerAddress::parse).toList(),
             context.host().getBlockingExecutor())
-        .whenCompleteAsync(this::onSeedsSupplied, context.host().getEventLoop());
+        .whenCompleteAsync((seeds, failure) -> IoContext.runReportingFailure(() -> onSeedsSupplied(seeds, failure)), context.host().getEventLoop());
     isSupplierRunning = true;
   }
 
   private void onSeedsSupplied(@Nullable List<ServerAddress> seeds, @Nullable Throwable failure) {
     isSupplierRunning = false;
-    Set<ServerAddress> sources = new LinkedHashSet<>(drawSample(knownMembers, 1));
+    Set<ServerAddress> sources = new LinkedHashSet<>(drawSample(knownServers.getMembers(), 1));
+    sources.addAll(drawSample(knownServers.listRecentLeaders(), 1));
     if (seeds == null) {
       lastFailure = failure;
     } else {
@@ -94,7 +96,7 @@ final class TopologyLoader {
             SLOTS_REQUEST,
             reply -> {
               List<GroupLayout> groups = GroupLayout.parseAll(checkNotError(reply));
-              knownMembers = groups.stream().flatMap(group -> group.members().stream()).toList();
+              knownServers.setMembers(groups.stream().flatMap(group -> group.members().stream()).toList());
               connection.close(new IOException("topology loaded"));
               lastFailure = null;
               listener.accept(groups);

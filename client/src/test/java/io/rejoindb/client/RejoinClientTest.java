@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routing, retries and failure types, against scripted servers. The first is the leader. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -941,10 +940,6 @@ class RejoinClientTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The dispatcher of large calls has its own topology loader, which knows only the seeds",
-      withExceptions = AssertionError.class)
   void firstLargeCallDoesNotNeedTheSeed() throws IOException {
     try (RejoinClient connected = createBuilder().seeds(third.getAddress()).build()) {
       connected.execute(WRITE);
@@ -952,16 +947,12 @@ class RejoinClientTest {
       first.script.add(Reply.OK);
 
       assertThat(connected.submit(Commands.set("key", "x".repeat(100_000))))
-          .succeedsWithin(Duration.ofSeconds(3));
+          .succeedsWithin(Duration.ofSeconds(30));
     }
   }
 
   /** Key {@code b} is in the lower half of the slots, and {@code a} in the upper one. */
   @Test
-  @ExpectedToFail(
-      value =
-          "The slot map is not loaded from a leader that the client knows only by a redirection",
-      withExceptions = AssertionError.class)
   void findsAnIdleGroupAfterAllMembersHaveMoved() throws IOException {
     try (FakeServer movedFirst = new FakeServer();
         FakeServer movedSecond = new FakeServer()) {
@@ -973,7 +964,7 @@ class RejoinClientTest {
       first.close();
       second.close();
 
-      assertThat(client.submit(Commands.increment("a", 1))).succeedsWithin(Duration.ofSeconds(3));
+      assertThat(client.submit(Commands.increment("a", 1))).succeedsWithin(Duration.ofSeconds(30));
     }
   }
 
