@@ -4,8 +4,10 @@
 
 **How it shows.** After the three steps with a `rolling-restart` each, a gateway answered every command with `NOTAPPLIED`. Its readiness probe and `status --check` still passed.
 
-**Cause.** A gateway reads `tls.enabled` and `tls.transitional` only at its start, and `rolling-restart` does not know gateways. The manual did not mention them; it now says to restart them in each step.
+**Cause.** A gateway reads `tls.enabled` and `tls.transitional` only at its start, and `rolling-restart` does not know gateways. The manual did not mention them.
 
-**Open.** No fix has been tried yet. A gateway could reload both settings with its certificates, or at least report that the file differs from what it runs with.
+**Fix.** A gateway rereads both settings with its other files, and applies them to new connections in both directions. Each step is safe before the replicas have restarted, because the previous step has made them accept both forms. An invalid file is reported as a failed reload.
 
-**Test.** `GatewayProcessTest.gatewayServesAfterTheReplicasHaveEnabledTls`, expected to fail.
+**Cost.** Step 3 ends new plain-text connections to a gateway when its file changes, not at its next restart. Open connections keep their form.
+
+**Test.** `GatewayProcessTest.gatewayServesAfterTheReplicasHaveEnabledTls`.

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.util.Optional;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientBuilder {
   private @Nullable Supplier<? extends Collection<String>> seedSupplier;
   private @Nullable Supplier<byte[][]> authRequest;
-  private @Nullable Supplier<SslContext> sslContext;
+  private @Nullable Supplier<Optional<SslContext>> sslContext;
   private @Nullable String clusterId;
   private List<Watermark> watermarks = List.of();
   private Duration timeout = Duration.ofSeconds(10);
@@ -77,6 +78,11 @@ public final class ClientBuilder {
 
   /** Like {@link #tls(SslContext)}. Each new connection asks {@code supplier}, on an I/O thread. */
   public ClientBuilder tls(Supplier<SslContext> supplier) {
+    return optionalTls(() -> Optional.of(supplier.get()));
+  }
+
+  /** Like {@link #tls(Supplier)}, but a connection uses plain text if there is no context. */
+  public ClientBuilder optionalTls(Supplier<Optional<SslContext>> supplier) {
     this.sslContext = supplier;
     return this;
   }

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.util.Optional;
 import io.netty.handler.ssl.SslContext;
 import io.rejoindb.resp.RespVersion;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record ClientSettings(
     Supplier<? extends Collection<String>> seedSupplier,
     @Nullable Supplier<byte[][]> authRequest,
-    @Nullable Supplier<SslContext> sslContext,
+    @Nullable Supplier<Optional<SslContext>> sslContext,
     Duration timeout,
     int maxQueuedCalls,
     boolean isProxy,
@@ -32,7 +33,7 @@ record ClientSettings(
   ClientSettings(
       Supplier<? extends Collection<String>> seedSupplier,
       @Nullable Supplier<byte[][]> authRequest,
-      @Nullable Supplier<SslContext> sslContext,
+      @Nullable Supplier<Optional<SslContext>> sslContext,
       Duration timeout,
       int maxQueuedCalls) {
     this(

@@ -1,5 +1,6 @@
 package io.rejoindb.client;
 
+import java.util.Optional;
 import io.rejoindb.resp.TokenErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -156,9 +157,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void startHandshake(Channel connected, List<byte[][]> handshake) {
     connected.pipeline().addLast(this);
-    Supplier<SslContext> sslContext = context.settings().sslContext();
+    Supplier<Optional<SslContext>> sslContext = context.settings().sslContext();
     if (sslContext != null) {
-      connected.pipeline().addFirst(createSslHandler(sslContext.get(), connected));
+      sslContext.get().ifPresent(each -> connected.pipeline().addFirst(createSslHandler(each, connected)));
     }
     Supplier<byte[][]> authSupplier = context.settings().authRequest();
     byte[][] authRequest = authSupplier == null ? null : authSupplier.get();

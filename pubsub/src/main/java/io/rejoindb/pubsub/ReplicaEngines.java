@@ -21,15 +21,10 @@ public final class ReplicaEngines {
 
   public static EngineFactory createFactory(
       ClusterConfig config, AddressBook addresses, TransportSecurity security, Duration timeout) {
-    ClientBuilder builder =
-        RejoinClient.builder()
+    return RejoinClient.builder()
             .seeds(() -> listReplicas(addresses).stream().map(Address::toString).toList())
             .clusterId(config.getClusterId().toString())
-            .timeout(timeout);
-    if (security.findOutboundContext().isPresent()) {
-      builder.tls(() -> security.findOutboundContext().orElseThrow());
-    }
-    return builder.buildEngineFactory();
+            .timeout(timeout).optionalTls(security::findOutboundContext).buildEngineFactory();
   }
 
   /** Starts the event loop of a {@link MessageHub}. */

@@ -354,9 +354,6 @@ class GatewayProcessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A gateway reads the TLS settings only at its start",
-      withExceptions = AssertionError.class)
   void gatewayServesAfterTheReplicasHaveEnabledTls() throws Exception {
     ExternalPrograms.requireOnPath("redis-cli");
     LocalCluster cluster = clusters.create(createLayout(1), 0, Map.of("tls.transitional", true));

@@ -58,7 +58,7 @@ final class Gateway {
   private final GatewaySettings settings;
   private final AddressBook addresses;
   private final InetAddress host;
-  private final TransportSecurity security;
+  private final GatewaySecurity security;
   private final ConnectionContext context;
   private final ClientPort port;
   private final MessageHub messageHub;
@@ -79,10 +79,7 @@ final class Gateway {
             config.getLayout().groupSize());
     addresses = AddressBook.open(config, options.addressFile());
     host = resolveHost(options.listenAddress());
-    if (!isConfinedToLoopback()) {
-      config.requireTlsChoice("a gateway with clients or replicas beyond loopback");
-    }
-    security = TransportSecurity.create(config);
+    security = new GatewaySecurity(config, isConfinedToLoopback());
     passwordHashes = config.getSecrets().readPasswordHashes();
     EngineFactory factory =
         ReplicaEngines.createFactory(config, addresses, security, options.timeout());
@@ -159,6 +156,10 @@ final class Gateway {
     enginesByLoop.forEach((loop, engines) ->
         loop.execute(() -> engines.closeEngines(credential -> credential.isRevoked(current))));
     return true;
+  }
+
+  boolean reloadTlsSettings() {
+    return security.reloadSettings();
   }
 
   boolean reloadCertificates() {

@@ -34,6 +34,7 @@ public final class GatewayMain {
     List<FileReloader> reloaders =
         List.of(
             createReloader("the password hashes", gateway::reloadPasswordHashes),
+            createReloader("the TLS settings", gateway::reloadTlsSettings),
             createReloader("the certificates", gateway::reloadCertificates),
             createReloader("the addresses", gateway::reloadAddresses));
     Channel listener =
