@@ -6,6 +6,9 @@
 
 **Cause.** A gateway uses a replica's `DescriptorBudget`, which has no share for outgoing connections. It opens two to six for each group, event loop, user and RESP version.
 
-**Open.** No fix has been tried yet. The gateway should derive its limit on clients from the layout, omit optional connections when descriptors are scarce, and refuse to start with too few.
+**Fix.** `GatewayDescriptors` sets aside one connection for each group, event loop and RESP version, and refuses to start without them. Up to half of the descriptors go to connections to replicas, and the rest to clients.
+Beyond their share, the engines open no connection to a standby, for slow calls or for separate reads, and probe for another leader only after a second.
 
-**Test.** `GatewayProcessTest.gatewayServesItsAdmittedClientsOrRefusesALowDescriptorLimit`, expected to fail.
+**Cost.** A gateway with few descriptors admits fewer clients, and is slower in a failover and beside a slow command. The shares are those of its start: at the least limit, a second user's connections or added groups take descriptors that clients may also need.
+
+**Tests.** `GatewayProcessTest.gatewayServesItsAdmittedClientsOrRefusesALowDescriptorLimit`, `GatewayDescriptorsTest` and `RoutingEngineTest.slowCallsShareTheConnectionIfDescriptorsAreScarce`.

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** The pinned cluster id and the watermarks, shared by all I/O threads of a client. */
+/** What all I/O threads of a client share, above all the cluster id and the watermarks. */
 final class ClusterIdentity {
   static final byte[][] WATERMARK_REQUEST = Arguments.encodeAll("RJ.WATERMARK");
 
@@ -24,6 +24,7 @@ final class ClusterIdentity {
   private static final String RANGES_SEPARATOR = "/";
 
   final SlotEpochs slotEpochs = new SlotEpochs();
+  final ConnectionBudget connectionBudget = new ConnectionBudget();
   final KnownServers knownServers = new KnownServers();
 
   private final AtomicReference<@Nullable String> clusterId;

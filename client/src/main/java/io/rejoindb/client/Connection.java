@@ -87,6 +87,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.closeListener = closeListener;
     this.replyReader = new ReplyReader(context.settings().maxReplyBytes());
     this.lastProgressNanos = context.getNanos();
+    context.identity().connectionBudget.addConnections(1);
     this.acknowledger = new ReplyAcknowledger(context, this);
     this.deadlineReporter = new DeadlineReporter(lastProgressNanos);
   }
@@ -352,6 +353,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     isClosed = true;
+    context.identity().connectionBudget.addConnections(-1);
     Channel closing = channel;
     channel = null;
     try {

@@ -69,6 +69,14 @@ public final class EngineFactory implements AutoCloseable {
     return new RoutingEngine(new IoContext(host, engineSettings, identity));
   }
 
+  /**
+   * While the engines have {@code connectionCount} connections, each opens only one to a leader,
+   * and probes for another leader only after a second without an answer.
+   */
+  public void limitOptionalConnections(int connectionCount) {
+    identity.connectionBudget.setOptionalLimit(connectionCount);
+  }
+
   /** Ends the threads for lookups. Each engine is closed separately, on its event loop. */
   @Override
   public void close() {

@@ -162,7 +162,8 @@ final class GroupConnections {
   }
 
   private boolean mayOpenOptionalConnection() {
-    return context.getNanos() - nextOpenNanos >= 0;
+    return context.getNanos() - nextOpenNanos >= 0
+ && context.identity().connectionBudget.allowsOptionalConnection();
   }
 
   private Connection takeOrOpenConnection(ServerAddress leader) {
@@ -212,7 +213,8 @@ final class GroupConnections {
   void connectToStandby(ServerAddress standby) {
     standbyConnections.removeIf(connection -> !connection.address.equals(standby));
     trimStandbyConnections();
-    while (standbyConnections.size() < leaderConnections.size()) {
+    while (standbyConnections.size() < leaderConnections.size()
+ && context.identity().connectionBudget.allowsOptionalConnection()) {
       standbyConnections.add(openConnection(standby));
     }
   }

@@ -302,7 +302,8 @@ final class GroupRouter implements LeaderSearch.Listener {
   }
 
   private void startSearchIfDue(long nowNanos) {
-    if (nowNanos - nextProbeNanos >= 0) {
+    if (nowNanos - nextProbeNanos >= 0
+        && (isStalled || context.identity().connectionBudget.allowsOptionalConnection())) {
       startSearch();
     }
   }

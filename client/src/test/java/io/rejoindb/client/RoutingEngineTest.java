@@ -232,6 +232,20 @@ class RoutingEngineTest {
         .hasSize(1);
   }
 
+  @Test
+  void slowCallsShareTheConnectionIfDescriptorsAreScarce() {
+    factory.limitOptionalConnections(0);
+    submit(false, "GET", "key").join();
+    int acceptedCount = server.getAcceptedCount();
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+
+    loop.execute(
+        () -> engine.submitLarge(Arguments.encodeAll("GET", "key"), SLOT, false, result::complete));
+
+    assertThat(result.join()).isEqualTo(Reply.integer(1));
+    assertThat(server.getAcceptedCount()).isEqualTo(acceptedCount);
+  }
+
   private CompletableFuture<Reply> submit(boolean isWrite, String... words) {
     CompletableFuture<Reply> result = new CompletableFuture<>();
     loop.execute(() -> engine.submit(Arguments.encodeAll(words), SLOT, isWrite, result::complete));

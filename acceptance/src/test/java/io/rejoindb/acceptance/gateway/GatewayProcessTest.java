@@ -375,9 +375,6 @@ class GatewayProcessTest {
 
   /** Each event loop needs three descriptors, a client's, and four for the two leaders. */
   @Test
-  @ExpectedToFail(
-      value = "The descriptor budget has no share for connections to the replicas",
-      withExceptions = AssertionError.class)
   void gatewayServesItsAdmittedClientsOrRefusesALowDescriptorLimit() throws Exception {
     Launcher launcher =
         Launchers.createWithSetup(

@@ -26,6 +26,11 @@ public record ConnectionOptions(
 
   /** Derives the limits from the heap and the file descriptors of this process. */
   public static ConnectionOptions createDefault() {
+    return createDefault(DescriptorBudget.readCurrent().getClientConnectionCount());
+  }
+
+  /** Like {@link #createDefault()}, with {@code descriptorCount} for client connections. */
+  public static ConnectionOptions createDefault(int descriptorCount) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new ConnectionOptions(
         Duration.ofSeconds(10),
@@ -33,7 +38,7 @@ public record ConnectionOptions(
         Math.clamp(
             heapBytes / 4 / ConnectionMemory.BASE_BYTES,
             1,
-            DescriptorBudget.readCurrent().getClientConnectionCount()),
+            descriptorCount),
         Math.min(heapBytes / 4, 512 << 20));
   }
 

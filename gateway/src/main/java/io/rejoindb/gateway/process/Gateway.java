@@ -1,5 +1,6 @@
 package io.rejoindb.gateway.process;
 
+import io.rejoindb.platform.disk.DescriptorBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -83,6 +84,13 @@ final class Gateway {
     passwordHashes = config.getSecrets().readPasswordHashes();
     EngineFactory factory =
         ReplicaEngines.createFactory(config, addresses, security, options.timeout());
+    GatewayDescriptors descriptors =
+        GatewayDescriptors.divide(
+            DescriptorBudget.readCurrent().limit(),
+            DescriptorBudget.countOpenDescriptors(),
+            addresses.getLayout().getGroups().size(),
+            options.threadCount());
+    factory.limitOptionalConnections(descriptors.optionalLimit());
     messageHub =
         new MessageHub(
             () -> ReplicaEngines.createNetwork(config, addresses, security), options.namespace());
@@ -98,7 +106,7 @@ final class Gateway {
     }
     context =
         new ConnectionContext(
-            ConnectionOptions.createDefault(),
+            ConnectionOptions.createDefault(descriptors.clientCount()),
             new Authenticator(() -> passwordHashes, isAuthenticationRequired()),
             ConnectionLoops.createFixed(
                 Channels.createEventLoop("accept"), List.copyOf(enginesByLoop.keySet())),

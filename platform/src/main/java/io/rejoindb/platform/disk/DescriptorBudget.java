@@ -1,5 +1,6 @@
 package io.rejoindb.platform.disk;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,6 +29,15 @@ public record DescriptorBudget(int limit) {
       return new DescriptorBudget(
           Integer.parseInt(
               SOFT_LIMIT.matcher(limits).results().findFirst().orElseThrow().group(1)));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Returns how many descriptors this process has open. */
+  public static int countOpenDescriptors() {
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return (int) descriptors.count();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
