@@ -1,10 +1,10 @@
 package io.rejoindb.client;
 
-import java.util.Optional;
 import io.netty.handler.ssl.SslContext;
 import io.rejoindb.resp.RespVersion;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -69,14 +69,20 @@ public final class Command<T> {
 
   /**
    * Returns any read command. {@code arguments} starts with the command name. All calls share
-   * connections, so the client refuses one that changes a connection, such as {@code MULTI}.
+   * connections, so the client refuses one that changes a connection, such as {@code MULTI}. A
+   * script is sent as {@code EVAL_RO} or {@code EVALSHA_RO}, and so fails if it writes.
    *
    * @throws IllegalArgumentException for a write
    */
   public static Command<Reply> read(byte[]... arguments) {
     Command<Reply> command = create(Kind.READ, Function.identity(), arguments);
-    if (CommandTraits.isWrite(arguments)) {
+    if (CommandTraits.isWrite(arguments) || CommandTraits.isWritingTransaction(arguments)) {
       throw new IllegalArgumentException(command + " is a write; use Command.write");
+    }
+    if (CommandTraits.isWritingScript(arguments[0])) {
+      byte[][] readOnlyArguments = arguments.clone();
+      readOnlyArguments[0] = Arguments.encode(command + "_RO");
+      return create(Kind.READ, Function.identity(), readOnlyArguments);
     }
     return command;
   }

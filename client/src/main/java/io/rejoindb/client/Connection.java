@@ -1,7 +1,5 @@
 package io.rejoindb.client;
 
-import java.util.Optional;
-import io.rejoindb.resp.TokenErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,12 +9,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.rejoindb.resp.ProgressMessages;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.TokenErrors;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -160,7 +160,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     connected.pipeline().addLast(this);
     Supplier<Optional<SslContext>> sslContext = context.settings().sslContext();
     if (sslContext != null) {
-      sslContext.get().ifPresent(each -> connected.pipeline().addFirst(createSslHandler(each, connected)));
+      sslContext
+          .get()
+          .ifPresent(each -> connected.pipeline().addFirst(createSslHandler(each, connected)));
     }
     Supplier<byte[][]> authSupplier = context.settings().authRequest();
     byte[][] authRequest = authSupplier == null ? null : authSupplier.get();

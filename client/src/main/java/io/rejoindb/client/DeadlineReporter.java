@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells one connection's server by when the following calls must start. */
 final class DeadlineReporter {
-  /** A report also serves calls with later deadlines, up to their remaining time divided by this. */
+  /**
+   * A report also serves calls with later deadlines, up to their remaining time divided by this.
+   */
   private static final int TOLERANCE_DIVISOR = 16;
 
   private final long originNanos;

@@ -163,7 +163,7 @@ final class GroupConnections {
 
   private boolean mayOpenOptionalConnection() {
     return context.getNanos() - nextOpenNanos >= 0
- && context.identity().connectionBudget.allowsOptionalConnection();
+        && context.identity().connectionBudget.allowsOptionalConnection();
   }
 
   private Connection takeOrOpenConnection(ServerAddress leader) {
@@ -214,7 +214,7 @@ final class GroupConnections {
     standbyConnections.removeIf(connection -> !connection.address.equals(standby));
     trimStandbyConnections();
     while (standbyConnections.size() < leaderConnections.size()
- && context.identity().connectionBudget.allowsOptionalConnection()) {
+        && context.identity().connectionBudget.allowsOptionalConnection()) {
       standbyConnections.add(openConnection(standby));
     }
   }

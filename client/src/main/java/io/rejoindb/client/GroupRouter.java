@@ -218,8 +218,8 @@ final class GroupRouter implements LeaderSearch.Listener {
     hasSucceeded = true;
     hasProgressed = true;
     if (!isLeaderConfirmed && source.equals(leader)) {
- confirmLeader(source);
-}
+      confirmLeader(source);
+    }
     if (search != null && source.equals(leader)) {
       context.probeDelay().recordNeedlessProbe(context.getNanos());
       postponeSearch();

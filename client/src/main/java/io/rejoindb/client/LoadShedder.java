@@ -157,7 +157,8 @@ final class LoadShedder {
     }
     ClassState other = getOtherState(state);
     return Math.min(
-        Math.min(capacity, (int) Math.max(MIN_PENDING_LIMIT, state.answersPerMaxDelay)), pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
+        Math.min(capacity, (int) Math.max(MIN_PENDING_LIMIT, state.answersPerMaxDelay)),
+        pendingLimit - (other.isOverloaded ? other.backlog.getPendingCount() : 0));
   }
 
   boolean isShedding() {

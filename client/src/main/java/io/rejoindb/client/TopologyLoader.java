@@ -59,7 +59,10 @@ final class TopologyLoader {
             () ->
                 context.settings().seedSupplier().get().stream().map(ServerAddress::parse).toList(),
             context.host().getBlockingExecutor())
-        .whenCompleteAsync((seeds, failure) -> IoContext.runReportingFailure(() -> onSeedsSupplied(seeds, failure)), context.host().getEventLoop());
+        .whenCompleteAsync(
+            (seeds, failure) ->
+                IoContext.runReportingFailure(() -> onSeedsSupplied(seeds, failure)),
+            context.host().getEventLoop());
     isSupplierRunning = true;
   }
 
@@ -96,7 +99,8 @@ final class TopologyLoader {
             SLOTS_REQUEST,
             reply -> {
               List<GroupLayout> groups = GroupLayout.parseAll(checkNotError(reply));
-              knownServers.setMembers(groups.stream().flatMap(group -> group.members().stream()).toList());
+              knownServers.setMembers(
+                  groups.stream().flatMap(group -> group.members().stream()).toList());
               connection.close(new IOException("topology loaded"));
               lastFailure = null;
               listener.accept(groups);

@@ -1,12 +1,12 @@
 package io.rejoindb.client;
 
-import io.rejoindb.resp.OverloadErrors;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rejoindb.resp.HashSlots;
+import io.rejoindb.resp.OverloadErrors;
 import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.net.Socket;
@@ -115,6 +115,16 @@ class RejoinClientTest {
     client.execute(Command.write(Arguments.encodeAll("LPOP", "key")));
 
     waitUntil(() -> first.countCommands("RJ.FORGET") == 1);
+  }
+
+  @Test
+  void readCannotRunAWritingScriptOrTransaction() {
+    client.execute(Command.read(Arguments.encodeAll("EVAL", "return 1", "1", "key")));
+
+    assertThat(first.dataRequests).containsExactly(List.of("EVAL_RO", "return 1", "1", "key"));
+    assertThatThrownBy(
+            () -> Command.read(Arguments.encodeAll("RJ.TXN", "k", "DO", "2", "INCR", "k")))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.rejoindb.pubsub;
 
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.rejoindb.client.ClientBuilder;
 import io.rejoindb.client.EngineFactory;
 import io.rejoindb.client.RejoinClient;
 import io.rejoindb.config.AddressBook;
@@ -22,9 +21,11 @@ public final class ReplicaEngines {
   public static EngineFactory createFactory(
       ClusterConfig config, AddressBook addresses, TransportSecurity security, Duration timeout) {
     return RejoinClient.builder()
-            .seeds(() -> listReplicas(addresses).stream().map(Address::toString).toList())
-            .clusterId(config.getClusterId().toString())
-            .timeout(timeout).optionalTls(security::findOutboundContext).buildEngineFactory();
+        .seeds(() -> listReplicas(addresses).stream().map(Address::toString).toList())
+        .clusterId(config.getClusterId().toString())
+        .timeout(timeout)
+        .optionalTls(security::findOutboundContext)
+        .buildEngineFactory();
   }
 
   /** Starts the event loop of a {@link MessageHub}. */

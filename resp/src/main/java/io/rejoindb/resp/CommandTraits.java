@@ -28,6 +28,7 @@ public final class CommandTraits {
           smove spop spublish srem sunionstore unlink xack xadd xautoclaim xclaim xdel xgroup
           xreadgroup xsetid xtrim zadd zdiffstore zincrby zinterstore zmpop zpopmax zpopmin
           zrangestore zrem zremrangebylex zremrangebyrank zremrangebyscore zunionstore
+          rj.batch rj.exec rj.flush rj.forget rj.setcatalog
           """);
 
   private static final Set<String> GROUP_COMMANDS =
@@ -70,6 +71,25 @@ public final class CommandTraits {
   /** Returns whether the command is a write for every user, unlike a script or {@code RJ.TXN}. */
   public static boolean isWrite(byte[][] words) {
     return WRITES.contains(decodeName(words[0]));
+  }
+
+  /**
+   * Returns whether this is an {@code RJ.TXN} with a write or a script that may write. Operands
+   * that look like such a {@code DO} clause count too.
+   */
+  public static boolean isWritingTransaction(byte[][] words) {
+    if (!decodeName(words[0]).equals("rj.txn")) {
+      return false;
+    }
+    for (int index = 2; index + 2 < words.length; index++) {
+      byte[] name = words[index + 2];
+      if (decodeName(words[index]).equals("do")
+          && decodeName(words[index + 1]).matches("\\d+")
+          && (WRITES.contains(decodeName(name)) || isWritingScript(name))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the command {@code name} keeps the writes that precede its error. */

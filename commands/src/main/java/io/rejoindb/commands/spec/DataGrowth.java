@@ -42,6 +42,8 @@ public final class DataGrowth {
     // A batch ends before a later step that may.
     int stepCount = spec.getName().equals("rj.batch") ? 1 : nested.size();
     return nested.isEmpty()
-        || nested.stream().limit(stepCount).anyMatch(command -> mayAddData(command.words(), areNestedRepliesStored));
+        || nested.stream()
+            .limit(stepCount)
+            .anyMatch(command -> mayAddData(command.words(), areNestedRepliesStored));
   }
 }

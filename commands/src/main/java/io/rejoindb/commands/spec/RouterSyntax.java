@@ -1,8 +1,8 @@
 package io.rejoindb.commands.spec;
 
+import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
-import io.rejoindb.commands.syntax.Arguments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

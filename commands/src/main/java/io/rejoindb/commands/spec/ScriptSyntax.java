@@ -1,12 +1,12 @@
 package io.rejoindb.commands.spec;
 
-import java.util.Set;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.Numbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** The rules for the words of {@code EVAL script count [key...] [argument...]}. */
 public final class ScriptSyntax {
@@ -14,7 +14,7 @@ public final class ScriptSyntax {
   public static final String NO_SCRIPT_MESSAGE = "NOSCRIPT No matching script.";
 
   private static final Set<String> SOURCE_COMMAND_NAMES =
- Set.of("eval", "eval_ro", "rj.eval", "rj.eval_ro");
+      Set.of("eval", "eval_ro", "rj.eval", "rj.eval_ro");
 
   private ScriptSyntax() {}
 

@@ -35,10 +35,7 @@ public record ConnectionOptions(
     return new ConnectionOptions(
         Duration.ofSeconds(10),
         Duration.ofSeconds(10),
-        Math.clamp(
-            heapBytes / 4 / ConnectionMemory.BASE_BYTES,
-            1,
-            descriptorCount),
+        Math.clamp(heapBytes / 4 / ConnectionMemory.BASE_BYTES, 1, descriptorCount),
         Math.min(heapBytes / 4, 512 << 20));
   }
 

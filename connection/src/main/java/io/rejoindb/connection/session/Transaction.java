@@ -1,17 +1,17 @@
 package io.rejoindb.connection.session;
 
-import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.commands.spec.Invocation;
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.platform.memory.Reservation;
 import io.rejoindb.resp.Reply;
 import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,6 @@ public final class Transaction<C> {
   private final Reservation reservation;
   private final Executor<C> executor;
   private @Nullable List<QueuedCommand<C>> queue;
-
 
   /** The queued scripts. Each {@code EVALSHA} of one has been given the same array. */
   private @Nullable Set<byte[]> scriptSources;

@@ -1,10 +1,10 @@
 package io.rejoindb.frontend.command;
 
-import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.spec.BlockingCall;
 import io.rejoindb.commands.spec.CommandFlag;
 import io.rejoindb.commands.spec.CommandSpec;
 import io.rejoindb.commands.spec.CommandSpecs;
+import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.syntax.Arguments;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.commands.syntax.CommandSizes;
@@ -134,7 +134,9 @@ public final class CommandInterpreter {
     }
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
     if (client.getTransaction().isOpen()) {
-      return client.getTransaction().queueCommand(request, request.getSizeBytes(), new Invocation(command, arguments));
+      return client
+          .getTransaction()
+          .queueCommand(request, request.getSizeBytes(), new Invocation(command, arguments));
     }
     if (command.hasFlag(CommandFlag.PUBLISHES)) {
       UnaryOperator<Reply> mapper =

@@ -1,6 +1,5 @@
 package io.rejoindb.frontend.command;
 
-import java.util.regex.Pattern;
 import io.rejoindb.connection.command.Errors;
 import io.rejoindb.connection.command.LocalArguments;
 import io.rejoindb.connection.command.LocalCommand;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,8 @@ final class SessionCommands {
         LocalCommand.create(
             "multi", 1, Kind.TRANSACTION_CONTROL, (client, _) -> executeMulti(client)),
         LocalCommand.create("rj.elapsed", 2, Kind.NO_TRANSACTION, SessionCommands::executeElapsed),
-LocalCommand.create("rj.deadline", 3, Kind.NO_TRANSACTION, SessionCommands::executeDeadline),
+        LocalCommand.create(
+            "rj.deadline", 3, Kind.NO_TRANSACTION, SessionCommands::executeDeadline),
         new LocalCommand<ClientState>(
                 "rj.acceptloss", 1, Kind.NO_TRANSACTION, (client, _) -> executeAcceptLoss(client))
             .requireAdministrator(),
@@ -138,7 +139,8 @@ LocalCommand.create("rj.deadline", 3, Kind.NO_TRANSACTION, SessionCommands::exec
     String deadlineMillis = arguments.getKeyword(2);
     if (!MILLISECONDS.matcher(clientMillis).matches()
         || !MILLISECONDS.matcher(deadlineMillis).matches()) {
-      return Reply.error("ERR expected RJ.DEADLINE time deadline, in milliseconds of up to 12 digits");
+      return Reply.error(
+          "ERR expected RJ.DEADLINE time deadline, in milliseconds of up to 12 digits");
     }
     client
         .getStartDeadline()

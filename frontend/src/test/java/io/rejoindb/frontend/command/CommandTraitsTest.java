@@ -71,6 +71,27 @@ class CommandTraitsTest {
     assertThat(CommandTraits.changesConnection(words)).isEqualTo(spec.equals(CommandSpecs.WATCH));
   }
 
+  /** A read is resent without a token. */
+  @Test
+  void noWriteCanBeSentAsARead() {
+    for (CommandSpec spec : CommandSpecs.getAll()) {
+      if (spec.isSupported() && spec.isWrite() && !spec.equals(CommandSpecs.TXN)) {
+        byte[][] words = encodeWords(spec.getName() + " key");
+        assertThat(CommandTraits.isWrite(words) || CommandTraits.isWritingScript(words[0]))
+            .as(spec.getName())
+            .isTrue();
+        assertThat(
+                CommandTraits.isWritingTransaction(
+                    encodeWords(
+                        "RJ.TXN key IF key EXISTS DO 2 GET key do 2 " + spec.getName() + " key")))
+            .as(spec.getName())
+            .isTrue();
+      }
+    }
+    assertThat(CommandTraits.isWritingTransaction(encodeWords("RJ.TXN key DO 2 GET key")))
+        .isFalse();
+  }
+
   @Test
   void everyLocalCommandIsStatelessOrKnownToChangeItsConnection() {
     assertThat(ReplicaCommands.TABLE.listNames())

@@ -1,19 +1,19 @@
 package io.rejoindb.gateway.command;
 
-import static java.util.Objects.requireNonNull;
-import io.rejoindb.commands.spec.ScriptSyntax;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import static io.rejoindb.gateway.ordering.ReplicaCommands.encodeWord;
+import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.client.SlotKeys;
 import io.rejoindb.commands.namespace.KeyedCommand;
+import io.rejoindb.commands.spec.ScriptSyntax;
 import io.rejoindb.gateway.ordering.ClientRequest;
 import io.rejoindb.gateway.ordering.Failures;
 import io.rejoindb.gateway.ordering.ReplicaCommands;
 import io.rejoindb.gateway.ordering.SlotCommand;
 import io.rejoindb.resp.Reply;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** The commands between {@code MULTI} and {@code EXEC}, as one command on their slot. */
@@ -70,7 +70,8 @@ final class ExecRequest extends ClientRequest {
   }
 
   private byte[][] encodeRequest(boolean sharesSources) {
-    List<byte[]> words = new ArrayList<>(List.of(isWrite ? EXEC : READ_EXEC, SlotKeys.getKey(slot)));
+    List<byte[]> words =
+        new ArrayList<>(List.of(isWrite ? EXEC : READ_EXEC, SlotKeys.getKey(slot)));
     List<byte[]> steps = new ArrayList<>();
     IdentityHashMap<byte[], byte[]> indexesBySource = new IdentityHashMap<>(0);
     for (KeyedCommand command : commands) {

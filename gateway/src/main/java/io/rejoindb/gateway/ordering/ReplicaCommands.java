@@ -1,9 +1,9 @@
 package io.rejoindb.gateway.ordering;
 
-import io.rejoindb.commands.syntax.Arguments;
-import io.rejoindb.resp.RequestLimits;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.rejoindb.commands.syntax.Arguments;
+import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

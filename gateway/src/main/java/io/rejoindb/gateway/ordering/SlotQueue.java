@@ -3,8 +3,6 @@ package io.rejoindb.gateway.ordering;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.client.SlotKeys;
-import io.rejoindb.commands.syntax.Arguments;
-import io.rejoindb.resp.RequestLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

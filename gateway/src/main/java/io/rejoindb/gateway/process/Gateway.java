@@ -1,6 +1,5 @@
 package io.rejoindb.gateway.process;
 
-import io.rejoindb.platform.disk.DescriptorBudget;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -29,10 +28,10 @@ import io.rejoindb.gateway.session.GatewayBackend;
 import io.rejoindb.gateway.session.GatewaySettings;
 import io.rejoindb.gateway.session.LoopEngines;
 import io.rejoindb.http.HttpChannelInitializer;
+import io.rejoindb.platform.disk.DescriptorBudget;
 import io.rejoindb.pubsub.MessageHub;
 import io.rejoindb.pubsub.ReplicaEngines;
 import io.rejoindb.transport.Channels;
-import io.rejoindb.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

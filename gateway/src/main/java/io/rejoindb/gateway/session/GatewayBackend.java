@@ -145,7 +145,8 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
       }
       RequestPlanner.checkQueueable(spec, words);
       Invocation invocation = new Invocation(spec, words);
-      return transaction.queueCommand(invocation, CommandSizes.estimateHeapBytes(words), invocation);
+      return transaction.queueCommand(
+          invocation, CommandSizes.estimateHeapBytes(words), invocation);
     } catch (CommandException refusal) {
       return localInterpreter.rejectCommand(refusal.toReply());
     }

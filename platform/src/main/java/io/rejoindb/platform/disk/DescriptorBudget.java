@@ -1,11 +1,11 @@
 package io.rejoindb.platform.disk;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Divides a process's file descriptors, so that no use can take those of another. */
 public record DescriptorBudget(int limit) {

@@ -1,7 +1,7 @@
 package io.rejoindb.records.command;
 
-import io.rejoindb.commands.spec.DataGrowth;
 import io.rejoindb.commands.reply.ReplySizes;
+import io.rejoindb.commands.spec.DataGrowth;
 import io.rejoindb.commands.spec.Invocation;
 import io.rejoindb.commands.spec.RouterSyntax;
 import io.rejoindb.commands.syntax.Arguments;
@@ -74,7 +74,9 @@ final class BatchCommands {
     long startWorkBytes = keyspace.getRows().getWorkBytes();
     long replyBytes = 0;
     for (Invocation step : steps) {
-      if (keyspace.isSpaceShort() && !replies.isEmpty() && DataGrowth.mayStepAddData(step.words())) {
+      if (keyspace.isSpaceShort()
+          && !replies.isEmpty()
+          && DataGrowth.mayStepAddData(step.words())) {
         break;
       }
       Reply reply = tryExecuteInBatch(keyspace, step, replies.isEmpty());

@@ -1,13 +1,12 @@
 package io.rejoindb.records.keyspace;
 
-import io.rejoindb.commands.reply.ReplySizes;
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rejoindb.commands.reply.ReplyEncoder;
+import io.rejoindb.commands.reply.ReplySizes;
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.records.row.RecordLimits;
 import io.rejoindb.records.row.SlotTag;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -76,12 +76,20 @@ public record TokenResult(int slot, long fingerprint, byte[] encodedReply) {
       return Reply.OK;
     }
     ByteBuf encoded = Unpooled.wrappedBuffer(encodedReply);
-    Reply reply = requireNonNull(new ReplyDecoder().decode(encoded, null, heapBytes -> {
-      if (heapBytes > Math.max(encodedReply.length, RESERVATION_STEP_BYTES)) {
-        memoryReserver.accept(Math.ceilDiv(heapBytes, RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
-      }
-      return true;
-    }));
+    Reply reply =
+        requireNonNull(
+            new ReplyDecoder()
+                .decode(
+                    encoded,
+                    null,
+                    heapBytes -> {
+                      if (heapBytes > Math.max(encodedReply.length, RESERVATION_STEP_BYTES)) {
+                        memoryReserver.accept(
+                            Math.ceilDiv(heapBytes, RESERVATION_STEP_BYTES)
+                                * RESERVATION_STEP_BYTES);
+                      }
+                      return true;
+                    }));
     if (slot == SlotTag.ABSENT) {
       return LegacyFormat.inferPairs(reply);
     }

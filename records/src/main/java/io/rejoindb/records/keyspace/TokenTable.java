@@ -1,14 +1,13 @@
 package io.rejoindb.records.keyspace;
 
-import java.util.function.IntPredicate;
-import io.rejoindb.resp.TokenErrors;
-import io.rejoindb.resp.Reply;
 import static java.util.Objects.requireNonNull;
 
 import io.rejoindb.commands.syntax.CommandException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.records.row.BigEndian;
 import io.rejoindb.records.row.SlotTag;
+import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.TokenErrors;
 import io.rejoindb.store.RowCursor;
 import io.rejoindb.store.RowFamily;
 import io.rejoindb.store.RowKey;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**

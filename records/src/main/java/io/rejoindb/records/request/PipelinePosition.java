@@ -1,9 +1,9 @@
 package io.rejoindb.records.request;
 
-import java.util.function.BooleanSupplier;
 import static io.rejoindb.commands.spec.CommandSpec.NO_SLOT;
 
 import io.rejoindb.resp.Reply;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class PipelinePosition {
       PipelineRedirections redirections,
       long number,
       boolean isWrite,
- @Nullable BooleanSupplier deadlineCheck) {
+      @Nullable BooleanSupplier deadlineCheck) {
     this.deadlineCheck = deadlineCheck;
     this.sequence = sequence;
     this.redirections = redirections;

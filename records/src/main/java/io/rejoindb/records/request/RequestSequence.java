@@ -1,9 +1,9 @@
 package io.rejoindb.records.request;
 
-import java.util.function.BooleanSupplier;
 import io.rejoindb.platform.memory.MemoryAccount;
 import io.rejoindb.records.keyspace.ReplyResources;
 import io.rejoindb.resp.Reply;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -21,7 +21,6 @@ final class ReadCommands {
 
   private static final long DEFAULT_DELIVERY_COUNT = 1_000;
 
-
   /** Bounds the entries that {@code XREADGROUP} returns of one stream. */
   private record BatchLimit(long maxCount, int streamCount) {
     /** Returns the ids with the first of {@code ranks}, up to the one that reaches a limit. */
@@ -107,8 +106,7 @@ final class ReadCommands {
         read.maxCount() == Long.MAX_VALUE ? DEFAULT_DELIVERY_COUNT : MAX_DELIVERY_COUNT;
     BatchLimit limit =
         new BatchLimit(
-            Math.min(read.maxCount(), Math.max(1, totalCount / read.keyCount())),
-            read.keyCount());
+            Math.min(read.maxCount(), Math.max(1, totalCount / read.keyCount())), read.keyCount());
     List<Reply> keysAndEntries = new ArrayList<>();
     for (int index = 0; index < read.keyCount(); index++) {
       int keyIndex = read.firstKeyIndex() + index;
