@@ -9,6 +9,8 @@
 **Fix.** A stop [answers a redis-py pipeline to its end](gateway-stop-cuts-pipeline.md), so nothing is repeated.
 `RequestPlanner` sends a `PUBLISH` to the slot of the previous one if the slot map has both in one group. That slot's queue batches them in order, and each channel's messages still commit in its group.
 
+With one group, redis-py published pipelines of 100 to distinct channels at 24,300, 26,000 and 38,900 messages a second, against 570, 620 and 1,320 before. The runs alternated, on the JVM, on four CPUs of a machine with a load of about 55.
+
 **What remains.** Each change of group waits for a commit, and for `SPUBLISH`, whose channel is a key, each change of slot. Random channels in `n` groups give batches of `n / (n - 1)` messages, so only a cluster of one group regains the speed.
 Two groups cannot commit concurrently without letting a later message pass a failed one. One group for a whole pipeline would let a channel's messages from successive pipelines commit in different groups, and arrive in either order.
 

@@ -19,5 +19,5 @@ The manual's reload before such a call avoids that. Its reads save the round tri
 **Tests.** `ClientRoutingTest.redisPyPipelineKeepsItsOrderWithReplicaReads` and `LibraryRoutingTest.givesRedisPyNoFollowerToReadFrom`. The reproduction had no wrong result in 60 tries.
 `givesEarlierRedisPyNoFollowerToReadFrom` is expected to fail.
 
-**Outcome.** Version 5.0 now gets that map too, and the test passes. It ignores the followers of the repeated range, so with the default `dynamic_startup_nodes` its only seeds are the leaders, and it fails while all of those are down.
+**Outcome.** Version 5.0 now gets that map too, and the test passes; that version itself was not run. By its source, it ignores the followers of the repeated range, so with the default `dynamic_startup_nodes` its only seeds are the leaders, and it fails while all of those are down.
 That outage needs a fault, and the manual's setting avoids it, whereas the wrong answer occurred on a healthy cluster. Clients that send no name [keep the usual map](../library-faults.md#remedies-that-were-tried).
