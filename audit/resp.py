@@ -4,8 +4,8 @@ import socket
 
 
 class Connection:
-    def __init__(self, port, timeout_seconds):
-        self._socket = socket.create_connection(("127.0.0.1", port), timeout_seconds)
+    def __init__(self, port, timeout_seconds, host="127.0.0.1"):
+        self._socket = socket.create_connection((host, port), timeout_seconds)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._reader = self._socket.makefile("rb")
 
