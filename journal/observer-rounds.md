@@ -70,4 +70,4 @@ One of the assumptions has to go. Without the first, the outage of one group sto
 Answers also carry [addresses](bugs/observers-at-new-addresses-block-recovery.md). They are hints: the handshake checks the name, and the rule above decides whether it counts.
 A [longer timeout](bugs/slow-observers-block-recovery.md) keeps no answer beyond its round, so every answer is later than the request.
 
-The simulator's observers are a stand-in without names. `ObserverRoundTest` runs the production agents on a virtual clock instead.
+The simulator's observers are a stand-in without names. In 3,000 seeds in which they also heard the leaders, no recovery was blocked. `ObserverRoundTest` runs the production agents on a virtual clock instead.

@@ -12,6 +12,8 @@
 **What remains.** If none of the groups that are asked has a witness or a member with such an index, the command needs an address file. It then knows no running process, and a search would take 100,000 lookups for each group.
 In a cluster of one group, `replace-member` already requires that file of the members.
 
+A wider search would only move the limit, and add lookups to every poll of a cluster that is down. Refusing high indexes in `replace-member` would break a documented use.
+
 **Cost.** Twice the group size in further requests for each silent group. If the address file lacks one of its initial names, also the status of up to eight groups.
 
 **Test.** `MemberReplacerTest.findsARenamedGroupThroughTheAddressTemplateAlone` and `findsAGroupWithHighMemberIndexesThroughAnotherGroup`. `findsAGroupWithHighMemberIndexesThroughTheAddressTemplateAlone` is expected to fail.

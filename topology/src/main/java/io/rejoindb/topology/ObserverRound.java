@@ -179,15 +179,9 @@ final class ObserverRound {
   }
 
   private void requestAddresses(GroupId observerGroup, @Nullable GossipLink link) {
-    if (link != null && !isFinished && link.getProtocol().isAtLeast(PeerProtocol.V5)) {
+    if (link != null && !isFinished) {
       links.add(link);
-      link.setReceiver((_, message) -> {
-        if (message instanceof Seats seats) {
-          getSeats(observerGroup).recordSeats(seats);
-        }
-        link.close();
-      });
-      link.send(new SeatRequest(observerGroup));
+      Rendezvous.requestSeats(link, observerGroup, getSeats(observerGroup)::recordSeats);
     } else if (link != null) {
       link.close();
     }

@@ -1,12 +1,14 @@
 package io.rejoindb.topology;
 
 import io.rejoindb.consensus.codec.PeerProtocol;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.MemberAddress;
 import io.rejoindb.topology.GossipMessage.SeatRequest;
 import io.rejoindb.topology.GossipMessage.Seats;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,17 +53,24 @@ final class Rendezvous {
   }
 
   private void requestAddresses(@Nullable GossipLink link) {
-    if (link != null && link.getProtocol().isAtLeast(PeerProtocol.V5)) {
+    if (link != null) {
       host.schedule(ANSWER_TIMEOUT, link::close);
-      link.setReceiver((_, message) -> {
-        if (message instanceof Seats seats) {
-          host.dialPeers(seats.peers());
-        }
-        link.close();
-      });
-      link.send(new SeatRequest(topology.getOwnGroup()));
-    } else if (link != null) {
-      link.close();
+      requestSeats(link, topology.getOwnGroup(), seats -> host.dialPeers(seats.peers()));
     }
+  }
+
+  /** Closes {@code link} after the answer, or at once if its protocol has no such request. */
+  static void requestSeats(GossipLink link, GroupId group, Consumer<Seats> onAnswered) {
+    if (!link.getProtocol().isAtLeast(PeerProtocol.V5)) {
+      link.close();
+      return;
+    }
+    link.setReceiver((_, message) -> {
+      if (message instanceof Seats seats) {
+        onAnswered.accept(seats);
+      }
+      link.close();
+    });
+    link.send(new SeatRequest(group));
   }
 }
