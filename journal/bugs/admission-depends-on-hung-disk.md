@@ -23,4 +23,4 @@ If the witness hangs, pauses or stops between the empty entry and the promotion,
 **Tests.** The scenarios `RESTART_ONE_BEFORE_WITNESS_STALLS`, `RESTART_FOURTH_VOTER_BEFORE_WITNESS_STALLS`, `EXCEED_ABSENCE_TIMEOUT_BEFORE_WITNESS_STALLS` and `RETURN_WITNESS_BEFORE_VOTER_STALLS`, with mutants in `MutationTest`.
 `REMOVE_VOTERS_LOCALLY` and `CUT_OFF_WITNESS_WITH_ZOMBIE` now let the empty entry through, and drop the membership as before. Their assertions and mutants are unchanged.
 
-**Open.** `SilentMemberTest.groupRecoversIfItsWitnessStopsDuringAnAdmission` is expected to fail, and shows what remains.
+**Open.** `SilentMemberTest.groupRecoversIfItsWitnessStopsDuringAnAdmission` is expected to fail, and shows what remains. The [removal of a silent witness](../witness-removal.md#options) does not apply, since that membership is uncommitted.

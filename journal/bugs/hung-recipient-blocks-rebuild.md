@@ -7,7 +7,7 @@
 **Cause.** `GroupRebuild` prefers the member that has a history, and does not know the lost members. The storage timeout does not cover the writes of a copy.
 
 **Fix.** During a copy, the core saves its unchanged state once per storage timeout, so a hung volume becomes stalled, and is then no recipient. Members that `--lost-member` names come last.
-The first fix stopped there, and the next recipient refused because the hung one had a history. It now ignores a stalled member without a log.
+The first fix stopped there, and the next recipient refused because the hung one had a history. A rebuild and a recovery now ignore the history of a stalled member without a log.
 Timing the copy's own steps would have included the waits for its source.
 
 **Cost.** One small sync every 2 s during a copy.

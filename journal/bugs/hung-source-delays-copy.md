@@ -6,7 +6,7 @@
 
 **Cause.** `ImageDownloader` checks its resume deadline only between attempts, and each attempt waits 20 s for a checkpoint.
 
-**Fix.** A repeated attempt waits for the checkpoint only until that deadline.
+**Fix.** A repeated attempt waits for the connection and the checkpoint only until that deadline. With a bound on the checkpoint alone, a hanging handshake still made it 34.7 s.
 
 **Cost.** A source whose checkpoint is slow can be given up late in the 30 s, which restarts the copy.
 

@@ -6,6 +6,6 @@
 
 **Cause.** Files of the copy were not on the disk yet. Which of them caused the refusal is not known.
 
-**Open.** No fix has been tried yet. Such a volume could be set aside like a corrupt one, once it is known to be the member's own.
+**Open.** No fix has been tried yet. By the code, one readable copy of the identity suffices to set damaged data aside. Without one, nothing shows whose volume it is, and it may be the only copy of another member's writes.
 
 **Test.** None, since the state of that volume was not reproduced.

@@ -126,6 +126,11 @@ public record Report(
     return volumeUse == VolumeUse.OWN && !has(Flag.STALLED);
   }
 
+  /** Returns whether the volume hangs, and is no evidence of any entry of its history. */
+  public boolean isStalledWithoutLog() {
+    return has(Flag.STALLED) && lastPosition.equals(LogPosition.ZERO);
+  }
+
   public boolean hasHistory(History expected) {
     return history != null && history.id().equals(expected.id());
   }

@@ -51,6 +51,7 @@ final class Precedence {
       History history = report.history();
       if (history != null
           && report.volumeUse() == VolumeUse.OWN
+          && !report.isStalledWithoutLog()
           && conflictsWith(evidence, other.name(), history)) {
         return new RecoveryObstacle(
             RecoveryObstacle.Kind.OTHER_HISTORY,

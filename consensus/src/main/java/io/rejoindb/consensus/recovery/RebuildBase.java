@@ -121,11 +121,10 @@ public final class RebuildBase {
       if (report.leader() != null) {
         return "the group has a leader";
       }
-      // A stalled member without a log counts as stopped.
+
       if (report.kind() == MemberKind.DATA
           && report.history() != null
-          && (report.lastPosition().isAfter(LogPosition.ZERO)
-              || !report.has(Report.Flag.STALLED))) {
+          && !report.isStalledWithoutLog()) {
         return report.lastPosition().isAfter(LogPosition.ZERO)
             ? other.name() + " has a log up to index " + report.lastPosition().index()
             : other.name() + " holds a history without a log; start it on an empty volume";

@@ -198,9 +198,15 @@ final class ImageDownloader implements AutoCloseable {
             throw failure;
           }
           LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
-          connection = attachConnection(connector.connect(source, true));
+          connection =
+              attachConnection(connector.connect(source, true))
+                  .orTimeout(getRemainingResumeTime().toNanos(), TimeUnit.NANOSECONDS);
         }
       }
+    }
+
+    private Duration getRemainingResumeTime() {
+      return Duration.ofNanos(Math.max(0, resumeDeadlineNanos - System.nanoTime()));
     }
 
     /** A log is chosen by the report of one process, which a restart invalidates. */
@@ -219,10 +225,7 @@ final class ImageDownloader implements AutoCloseable {
       RemoteImage image =
           lastImage == null
               ? RemoteImage.open(connection, includeLog)
-              : RemoteImage.open(
-                  connection,
-                  includeLog,
-                  Duration.ofNanos(Math.max(0, resumeDeadlineNanos - System.nanoTime())));
+              : RemoteImage.open(connection, includeLog, getRemainingResumeTime());
       LogPosition base = image.getManifest().log().base();
       if (lastImage != null && lastImage.getManifest().log().base().isAfter(base)) {
         image.close();

@@ -66,6 +66,7 @@ final class RebuildScenarios {
     requestBaseLog(script, "A");
     script.check(
         "A creates a base log", script.countEvents(ReplicaEvent.Kind.BASE_LOG_CREATED) == 1);
+    script.requireObstacle("A", RecoveryObstacle.Kind.TOO_FEW_MATCHING_VOLUMES);
     replaceVolumes(script, "C");
     script.getGroup().operator().forceRecover();
   }
