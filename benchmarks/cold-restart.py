@@ -120,6 +120,8 @@ class Group:
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while not (replies := self.try_command(*words)):
             if time.monotonic() > deadline:
+                for name in self.names:
+                    print(*(self.cluster.directory / f"{name}.log").read_text().splitlines()[-20:], sep="\n")
                 raise SystemExit(f"{words[0]} failed at {self.names} for {TIMEOUT_SECONDS} s: {self.last_error}")
             time.sleep(0.01)
         return replies[0]
