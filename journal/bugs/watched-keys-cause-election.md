@@ -6,6 +6,11 @@
 
 **Cause.** The serial collector copies everything that survives in one pause. `HeapSizer` sizes eden by the allocation rate alone, and the standby campaigns after 120 ms.
 
-**Open.** No fix has been tried yet. Eden could be bounded by the bytes that survived the last collection. Complete collections would also need the keys off the heap.
+**Fix.** `WatchedKeys` encodes a connection's keys in arrays of 128 KiB, which the collector does not copy. In one run of the same load on four contended vCPUs, the longest collection took 50 ms, and there was no election.
+Bounding eden by its survivors was not tried: it would not shorten the complete collections, and it changes how an overloaded leader promotes.
 
-**Test.** `HeapSizerTest.edenStaysSmallWhileAllOfItSurvives` is expected to fail. It checks the size of eden, not the pause.
+**Cost.** `EXEC` copies each watched key once.
+
+**Open.** Queued commands are still small objects. With the same keys in open transactions, the leader changed in two of two runs, without a leader timeout. The cause was not examined.
+
+**Tests.** `WatchedKeysTest` checks the encoding; no test measures the pause. `HeapSizerTest.edenStaysSmallWhileAllOfItSurvives` is expected to fail.

@@ -79,10 +79,10 @@ enum RequestMutation {
   WATCH_IGNORES_VERSIONS(
       "WatchedKeysAreUnchanged",
       "WatchSet",
-      "keyspace.getVersion(watched.key) != watched.version",
+      "keyspace.getVersion(watched.key()) != watched.version()",
       "false"),
   WATCH_IGNORES_TRANSIENT_KEYS(
-      "WatchedKeysAreUnchanged", "WatchSet", "watched.version == 0", "false"),
+      "WatchedKeysAreUnchanged", "WatchSet", "watched.version() == 0", "false"),
   CACHE_ADMITS_STALE_ROWS("RepliesAreLinearizable", "RowCache", "validFrom <= sequence", "true"),
   CACHE_MIXES_STATES(
       "RepliesAreLinearizable", "VersionRing", "versionSequence <= sequence", "true"),
@@ -177,7 +177,7 @@ enum RequestMutation {
   MOVE_IS_IGNORED_BY_WATCH(
       "WatchedKeysAreUnchanged",
       "WatchSet",
-      "!ownership.servesSlot(slot) || !ownership.getEpoch(slot).equals(watched.ownershipEpoch)",
+      "!ownership.servesSlot(slot) || !ownership.getEpoch(slot).equals(watched.ownershipEpoch())",
       "false"),
   MOVE_IS_IGNORED_BY_A_FORCED_HISTORY(
       "SlotsHaveOneOwner", "MoveSession", "keyspace.startsHistory()", "false"),
