@@ -19,6 +19,9 @@ Jedis follows no `ASK` there either. Relaying `SCAN` to the leader would cure th
 
 **Test.** `StockClientsTest.jedisScansTheCluster` and `redisPyScansTheClusterAfterALeaderChange`, which are expected to fail.
 
-**Outcome.** A follower now relays Jedis's `SCAN` to its leader, as a `RelayedRead`, and `jedisScansTheCluster` passes. `scanIteration` returns each key once for each member, which `SCAN` permits.
+**Outcome.** A follower now relays Jedis's `SCAN` to its leader, as a `RelayedCommand`, and `jedisScansTheCluster` passes. `scanIteration` returns each key once for each member, which `SCAN` permits.
 An empty page from a follower would avoid that, but would omit the group if the leadership passed to a member that was already visited. A pattern with a hash tag still gets `MOVED`.
 The other commands and libraries keep the exception: a client that lists two members as primaries would sum both answers.
+
+An independent test of the clients found that Jedis's `publish` throws in the same way after a planned leader change. A follower relays that too, with a token, and closes the connection after an error, so that no later write passes it (`StockClientsTest.jedisPublishesAfterALeaderChange`).
+A connection on which a write was redirected keeps the exception, since the message may belong to that write's pipeline.

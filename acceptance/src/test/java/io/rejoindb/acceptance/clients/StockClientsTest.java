@@ -519,6 +519,20 @@ class StockClientsTest {
   }
 
   @Test
+  void jedisPublishesAfterALeaderChange() throws Exception {
+    LocalCluster cluster = startStableCluster();
+    try (var client = RecoveringClients.createJedisClient(getAddresses(cluster))) {
+      KEY_OF_EACH_GROUP.forEach(client::incr);
+      moveFirstLeader(cluster);
+      Thread.sleep(1_000); // Until then, a former leader forwards requests.
+
+      for (int count = 0; count < 10; count++) {
+        assertThat(client.publish("news", "message")).isZero();
+      }
+    }
+  }
+
+  @Test
   void jedisScansAPartitionAfterItsSlotHasMoved() throws Exception {
     LocalCluster cluster = startStableCluster();
     try (var client = RecoveringClients.createJedisClient(getAddresses(cluster))) {

@@ -19,7 +19,7 @@ import io.rejoindb.connection.session.Transaction;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.frontend.library.JedisScans;
 import io.rejoindb.frontend.pipeline.RecordExchange;
-import io.rejoindb.frontend.relay.RelayedRead;
+import io.rejoindb.frontend.relay.RelayedCommand;
 import io.rejoindb.frontend.state.ClientState;
 import io.rejoindb.records.command.FeedCommand;
 import io.rejoindb.records.feed.FeedRequest;
@@ -129,7 +129,7 @@ public final class CommandInterpreter {
     if (command.equals(CommandSpecs.WAIT)) {
       return interpretWait(arguments, slot);
     }
-    if (isScanRelayed(command, requiredSlot)) {
+    if (command.equals(CommandSpecs.SCAN) && isKeylessCommandRelayed(requiredSlot)) {
       return relayRead(arguments, topology.getOwnGroup(), 0);
     }
     Request request = Request.of(command, arguments, slot).requireSlot(requiredSlot);
@@ -141,7 +141,12 @@ public final class CommandInterpreter {
     if (command.hasFlag(CommandFlag.PUBLISHES)) {
       UnaryOperator<Reply> mapper =
           client.getContext().messageHub().createPublishMapper(command, arguments);
-      return new RecordExchange(request, (reply, _) -> mapper.apply(reply));
+      Exchange.ReplyMapper replyMapper = (reply, _) -> mapper.apply(reply);
+      return isKeylessCommandRelayed(requiredSlot)
+              && client.getSequence().findUnreadRefusal(Request.NO_SLOT) == null
+          ? RelayedCommand.startPublish(
+              connection, client.getContext().relayEngines(), arguments, replyMapper)
+          : new RecordExchange(request, replyMapper);
     }
     RecordExchange exchange = new RecordExchange(request);
     var replyCheck =
@@ -156,13 +161,15 @@ public final class CommandInterpreter {
         : exchange;
   }
 
-  /** Jedis scans every node, and follows no redirection. {@code SCAN} may return a key twice. */
-  private boolean isScanRelayed(CommandSpec command, int requiredSlot) {
+  /**
+   * Jedis follows no redirection of a command without a key. Only {@code SCAN} and {@code PUBLISH}
+   * can be relayed: it may send the others to two members of a group, and add their replies.
+   */
+  private boolean isKeylessCommandRelayed(int requiredSlot) {
     return client.getProfile() == ClientProfile.JEDIS
-        && command.equals(CommandSpecs.SCAN)
         && requiredSlot == Request.NO_SLOT
         && !client.isPrimary()
-        && canRelayRead();
+        && canRelayCommand();
   }
 
   /** Some libraries follow {@code ASK} only to a node of their slot map. */
@@ -172,10 +179,10 @@ public final class CommandInterpreter {
         && topology.getSlotMap().getRanges(group).isEmpty()
         && !client.getGroupRedirects().namesGroups()
         && !client.acceptsFeedProgress()
-        && canRelayRead();
+        && canRelayCommand();
   }
 
-  private boolean canRelayRead() {
+  private boolean canRelayCommand() {
     return client.getContext().replica().acceptsGateways()
         && !client.getTransaction().isOpen()
         && !client.getSequence().isRedirectionOpen()
@@ -184,7 +191,7 @@ public final class CommandInterpreter {
   }
 
   private Exchange relayRead(byte[][] arguments, GroupId group, long delayNanos) {
-    return RelayedRead.start(
+    return RelayedCommand.startRead(
         connection, client.getContext().relayEngines(), arguments, group, delayNanos);
   }
 
