@@ -12,6 +12,6 @@ A scanned record can be ahead of its batch's log position. If it was renamed mea
 Indexing in the builder before the freeze was rejected: the freeze would have to wait for it, and each later change needs the same care. `INDEXBUILDING` would be an outage.
 The rebuild of a group dropped a move's field rows before their records, which would leave the same stale rows. It now drops the records first.
 
-**Cost.** The move reads each such hash's indexed fields at the target. It needs format 7, because an earlier leader would not defer a record again.
+**Cost.** The move reads each such hash's indexed fields at the target. In one native run each on four contended vCPUs, the original move took 68 s before and 67 s after, and the slowest query 10 s and 0.1 s. It needs format 7, because an earlier leader would not defer a record again.
 
 **Tests.** `IndexMovesTest.targetAnswersNoQueryFromDeferredRecords` and `unpackedHashesThatChangeDuringAMoveKeepTheirExactRows`, and a mutant in `IndexMutationTest`.
