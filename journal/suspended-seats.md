@@ -16,7 +16,7 @@ A volume can be cloned, but a process cannot. It suffices to weaken the first to
 
 ## The rule
 
-K has a bare majority of m data voters, so every commit, and every recovery's M, needs each voter that is not a placeholder. A voter is *running* if an admitted process that opened its generation holds it; a witness, only until it has promised.
+K has a bare majority of m data voters, so every commit, and every recovery's M, needs each voter that is not a placeholder. A voter is *running* if an admitted process that opened its generation holds it; a witness, only until it has promised. For a partial recovery, only its promise to a takeover ends that.
 Three kinds of recovery are possible under K:
 
 | Kind | Hears | Needs |
@@ -32,6 +32,7 @@ Three kinds of recovery are possible under K:
 - **Two partial recoveries** both hear all m data voters, of which one is undamaged, as with `ABSENT` seats.
 - **A takeover and a partial recovery or another takeover** share a running process, since the takeover lacks only one. A data member must store the first one's M before anything commits or the next entry is appended, and then refuses a coordinator with an older log.
   A witness need not store M beside a placeholder. But each Prepare names the generation that it replaces, so only one recovery gets the promise of the generation in K. Only admitted processes count, so an uncommitted M makes no clone running.
+  A [repeated partial recovery](bugs/failed-prepare-spends-witness.md) counts the witness again if that promise went to no takeover: no takeover with this witness then exists or can follow.
 - **A voter on an empty volume** is treated as a silent one: it becomes a placeholder, and its process counts for nothing until the entry after M has committed.
 - **A takeover after a full recovery.** One of the takeover's m members is undamaged, and took part in the full one. A running voter then had to store its M. A suspended member has promised, and lost its generation of K.
 - **A full recovery after a takeover.** The takeover first commits with the entry after M, on m seats that are not `ABSENT` in K, since M admits no absent seat. The full recovery hears them all, and one is undamaged.

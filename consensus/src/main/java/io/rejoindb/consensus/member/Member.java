@@ -257,6 +257,9 @@ public final class Member {
     if (participant.isPreparing()) {
       flags.add(Report.Flag.PREPARING);
     }
+    if (participant.hasPromisedTakeover()) {
+      flags.add(Report.Flag.PROMISED_TAKEOVER);
+    }
   }
 
   public long countHealthyPeers() {

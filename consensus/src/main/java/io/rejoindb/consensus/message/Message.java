@@ -127,8 +127,10 @@ public sealed interface Message {
 
   /**
    * A recovery's request to the process with {@code generation} for a promise in the sender's term.
+   *
+   * @param isTakeover whether suspended members replace a voter; never before peer protocol 5
    */
-  record Prepare(GenerationId generation, LogPosition lastPosition) implements Message {}
+  record Prepare(GenerationId generation, LogPosition lastPosition, boolean isTakeover) implements Message {}
 
   /** Grants a {@link Prepare}. The report names the generation that was opened for it. */
   record Promise(Report report) implements Message {}

@@ -85,7 +85,9 @@ public record Report(
     /** It waits in its shutdown barrier. Never before peer protocol 5. */
     STOPPING,
     /** Its wall clock differs from its steady clock. Never before peer protocol 5. */
-    CLOCK_STEPPED;
+    CLOCK_STEPPED,
+    /** It has promised one of its listed generations to a takeover. Never before peer protocol 5. */
+    PROMISED_TAKEOVER;
 
     /** Returns whether the peers and commands of release 0.3.0 can parse this flag. */
     public boolean isInProtocol4() {

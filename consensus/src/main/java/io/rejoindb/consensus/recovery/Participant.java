@@ -3,6 +3,7 @@ package io.rejoindb.consensus.recovery;
 import io.rejoindb.consensus.log.LogView;
 import io.rejoindb.consensus.message.Envelope;
 import io.rejoindb.consensus.message.Message;
+import io.rejoindb.consensus.model.GenerationId;
 import io.rejoindb.consensus.model.Peer;
 import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Term;
@@ -18,6 +19,9 @@ import io.rejoindb.consensus.state.ReplicaState;
 import io.rejoindb.consensus.state.Timer;
 import io.rejoindb.consensus.state.Timers;
 import io.rejoindb.consensus.status.ReplicaEvent;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,9 @@ public final class Participant {
   private final Supplier<Report> createReport;
   private @Nullable Grant grant;
   private final Timer prepareTimer;
+
+  /** The generations that this process gave up for a takeover by {@link SuspendedSeats}. */
+  private final Set<GenerationId> takeoverGenerations = new HashSet<>();
 
   public Participant(
       ReplicaState state,
@@ -73,6 +80,11 @@ public final class Participant {
         && prepareTimer.isRunning();
   }
 
+  /** Returns whether a takeover has the promise of a generation that the volume still lists. */
+  public boolean hasPromisedTakeover() {
+    return !Collections.disjoint(takeoverGenerations, state.getCurrent().generations());
+  }
+
   public void onPrepare(Peer coordinator, Envelope envelope, Message.Prepare prepare) {
     Grant requested = new Grant(coordinator, envelope.term());
     if (!requested.equals(grant)) {
@@ -85,6 +97,10 @@ public final class Participant {
         return;
       }
       grant = requested;
+      if (prepare.isTakeover()) {
+        takeoverGenerations.retainAll(state.getCurrent().generations());
+        takeoverGenerations.add(prepare.generation());
+      }
       // This recovery may readmit a member that only the coordinator hears.
       Report coordinatorReport = peers.findReport(coordinator);
       declarations.removeIf(declaration ->

@@ -105,7 +105,7 @@ final class PrepareRound {
           messenger.send(
               other.peer(),
               new Message.Prepare(
-                  other.report().generation(), evidence.getOwn().report().lastPosition()));
+                  other.report().generation(), evidence.getOwn().report().lastPosition(), SuspendedSeats.canReplaceSilentVoters(evidence)));
         }
       }
     }

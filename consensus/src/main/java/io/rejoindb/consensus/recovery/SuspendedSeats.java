@@ -1,9 +1,12 @@
 package io.rejoindb.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rejoindb.consensus.model.AdmissionRecord;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.model.Membership;
 import io.rejoindb.consensus.model.Quorum;
+import io.rejoindb.consensus.model.Report;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Seat;
 import io.rejoindb.consensus.state.PeerTable;
@@ -26,7 +29,7 @@ final class SuspendedSeats {
   static boolean areOptional(Evidence evidence) {
     Membership membership = evidence.getMembership();
     return Quorum.needsEveryVoter(membership)
-        && membership.countSeats(seat -> isRunningVoter(evidence, seat)) >= MIN_RUNNING_VOTER_COUNT;
+        && membership.countSeats(seat -> isRunningVoter(evidence, seat) || isWitnessWithoutTakeover(evidence, seat)) >= MIN_RUNNING_VOTER_COUNT;
   }
 
   /**
@@ -59,13 +62,27 @@ final class SuspendedSeats {
    * it. A witness need not store a recovery's membership, so it counts only until it has promised.
    */
   private static boolean isRunningVoter(Evidence evidence, Seat seat) {
+    return hasAdmittedVoterProcess(evidence, seat)
+        && (!seat.isWitness() || hasUnchangedGeneration(evidence, seat));
+  }
+
+  /**
+   * Returns whether a witness's process has promised only to other recoveries than takeovers, as in
+   * a Prepare that failed. No takeover has its promise then, and none can get it.
+   */
+  private static boolean isWitnessWithoutTakeover(Evidence evidence, Seat seat) {
+    return seat.isWitness()
+        && hasAdmittedVoterProcess(evidence, seat)
+        && !requireNonNull(evidence.findReporter(seat)).report().has(Report.Flag.PROMISED_TAKEOVER);
+  }
+
+  private static boolean hasAdmittedVoterProcess(Evidence evidence, Seat seat) {
     PeerTable.PeerReport reporter = evidence.findReporter(seat);
     AdmissionRecord admission = reporter == null ? null : reporter.report().admission();
     return seat.isVoter()
         && !seat.vacant()
         && admission != null
-        && seat.isListedIn(admission.openedGenerations())
-        && (!seat.isWitness() || hasUnchangedGeneration(evidence, seat));
+        && seat.isListedIn(admission.openedGenerations());
   }
 
   private static boolean hasUnchangedGeneration(Evidence evidence, Seat seat) {

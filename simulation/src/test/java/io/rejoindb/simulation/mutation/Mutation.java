@@ -273,6 +273,9 @@ enum Mutation {
       Scenario.RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER,
       new Patch(
           "SuspendedSeats", "!seat.isWitness() || hasUnchangedGeneration(evidence, seat)", "true")),
+  WITNESS_FORGETS_TAKEOVER(
+      Scenario.RECOVER_CLONES_WITH_WITNESS_OF_TAKEOVER,
+      new Patch("Participant", "prepare.isTakeover()", "false")),
   TAKEOVER_LACKS_TWO_VOTERS(
       Scenario.TAKE_OVER_WITHOUT_VOTER_AND_WITNESS,
       new Patch("SuspendedSeats", "failedVoters.size() == 1", "true")),

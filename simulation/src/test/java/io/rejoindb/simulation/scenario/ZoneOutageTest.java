@@ -4,6 +4,7 @@ import static io.rejoindb.simulation.kernel.EventLoop.MILLISECOND;
 import static io.rejoindb.simulation.kernel.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rejoindb.consensus.message.Message;
 import io.rejoindb.consensus.model.Role;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.RecoveryObstacle;
@@ -56,6 +57,26 @@ class ZoneOutageTest {
 
     restartAndWrite(names);
 
+    script.requireConvergence();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"AB", "BC"})
+  void twoVotersRestartTogetherDespiteAFailedPrepare(String names) {
+    script.createGroup("A");
+    script.activateLatestFormat();
+    script.partition("DE");
+    environment.loop().runFor(5 * SECOND);
+    script.dropMessages((_, _, message) -> message instanceof Message.Promise);
+    script.cutPower(names);
+    script.restart(names);
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_PROMISED);
+    environment.loop().runFor(2 * SECOND);
+
+    script.dropMessages((_, _, _) -> false);
+
+    script.requireWrite();
+    script.requireRole("D", Role.ABSENT);
     script.requireConvergence();
   }
 
