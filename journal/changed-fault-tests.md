@@ -761,6 +761,9 @@ The tests of `PointInTimeRestoreTest` that need a gap now also restart the leade
 - `MembershipMovesOneStep` now allows a recovery to make a removable witness absent beside a bare majority of voters, which is [the new rule](witness-removal.md).
 - The mutant `CLONES_SKIP_SUSPENDED_MEMBERS` patches the new form of the same condition.
 
+A second reader judged these as strict as before, with two remarks. `leaderWithAHungDiskHandsOverUnderReads` now takes the blocked time from the simulated storage, so only `ReadWatchdogTest` covers its measurement.
+`MembershipMovesOneStep` does not check the removal's other conditions, a committed K and proven voters, and no mutant removes them.
+
 ## The order of waiters
 
 The check of `BLOCKING` required service within 400 ms and in order, even if one push took most of that on the seed's slow disks, or a leader handed over. See [the seeds](simulation-findings.md#open-seeds).

@@ -58,3 +58,10 @@ The first rule counted only data voters, and needed over half of them. An indepe
   No rule allows that beside a takeover: a cold restart looks like C beside clones of A, B and the witness, which is within the fault bound, while the originals go on with D and E.
   Deciding between the two at the observers would make a group's safety depend on their volumes.
 - No takeover happens after the absence timeout or a recovery, if the silent members have restarted, or after a takeover's Prepare has failed.
+
+## Second reading
+
+An independent reader found no run within the fault bound that loses a write or gives two leaders, on paper or in recorded histories of real processes.
+Two runs in which 0.3.0 served now waited, and are fixed: [a failed Prepare](bugs/failed-prepare-spends-witness.md), and [a suspended member on an empty volume](bugs/empty-suspended-member-blocks-recovery.md). That reader wrote both fixes.
+
+The argument needs one reading of the fault bound: a suspended member whose seat a leader or a recovery has given to an empty volume counts as damaged if its earlier process or volume takes part again.

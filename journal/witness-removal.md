@@ -35,3 +35,5 @@ In exchange, **a removable witness stands in for no data member**, even if `reco
 **Cost.** A mark in the seat. A trusted witness is never removed, and trust that is set during an outage takes effect with the next membership. After a removal, the group is one whose witness is down: only its observers can detect a rollback of all three voters.
 
 **Tests.** `ZoneOutageTest.threeVotersGoOnWithoutTheirWitness`, and the mutant `REMOVED_WITNESS_VOUCHES_FOR_VOLUME`.
+
+**Second reading.** An independent reader could not refute the argument. On real processes, groups of three and five removed a killed, paused or hung witness, unless [a Prepare failed](bugs/silent-witness-stops-three-voters.md).

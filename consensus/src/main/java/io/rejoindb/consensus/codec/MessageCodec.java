@@ -296,7 +296,11 @@ public final class MessageCodec {
       case TIMEOUT_NOW -> new TimeoutNow();
       case SNAPSHOT_OFFER -> new SnapshotOffer(readPeer(in), readPosition(in));
       case LOG_OFFER -> new LogOffer(readPeer(in), readIndex(in));
-      case PREPARE -> new Prepare(readGenerationId(in), readPosition(in), in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean());
+      case PREPARE ->
+          new Prepare(
+              readGenerationId(in),
+              readPosition(in),
+              in.hasFieldsOf(PeerProtocol.V5) && in.readBoolean());
       case PROMISE -> new Promise(readReport(in));
       case PING -> new Ping(in.readLong(), in.readLong(), readLatencies(in));
       case LOG_REQUEST -> new LogRequest(readPosition(in), in.readInt());

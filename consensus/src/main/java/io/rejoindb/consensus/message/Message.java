@@ -130,7 +130,8 @@ public sealed interface Message {
    *
    * @param isTakeover whether suspended members replace a voter; never before peer protocol 5
    */
-  record Prepare(GenerationId generation, LogPosition lastPosition, boolean isTakeover) implements Message {}
+  record Prepare(GenerationId generation, LogPosition lastPosition, boolean isTakeover)
+      implements Message {}
 
   /** Grants a {@link Prepare}. The report names the generation that was opened for it. */
   record Promise(Report report) implements Message {}

@@ -86,7 +86,9 @@ public record Report(
     STOPPING,
     /** Its wall clock differs from its steady clock. Never before peer protocol 5. */
     CLOCK_STEPPED,
-    /** It has promised one of its listed generations to a takeover. Never before peer protocol 5. */
+    /**
+     * It has promised one of its listed generations to a takeover. Never before peer protocol 5.
+     */
     PROMISED_TAKEOVER;
 
     /** Returns whether the peers and commands of release 0.3.0 can parse this flag. */

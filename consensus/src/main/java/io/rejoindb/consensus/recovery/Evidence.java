@@ -257,7 +257,11 @@ final class Evidence {
             && !seat.isAbsent()
             && !isHeard(seat)
             && !isDeclaredLost(seat)
-            && !(seat.suspended() && SuspendedSeats.areOptional(this)));
+            && !isOptional(seat));
+  }
+
+  private boolean isOptional(Seat seat) {
+    return seat.suspended() && SuspendedSeats.areOptional(this);
   }
 
   /**
@@ -267,6 +271,7 @@ final class Evidence {
   List<MemberName> listMembersWithUnseenVolume() {
     return listMembers(seat ->
         isOnOtherVolume(seat)
+            && !isOptional(seat)
             && listDonors(seat).isEmpty()
             && !isDeclaredLost(seat)
             && !isDestroyed(seat));

@@ -105,7 +105,9 @@ final class PrepareRound {
           messenger.send(
               other.peer(),
               new Message.Prepare(
-                  other.report().generation(), evidence.getOwn().report().lastPosition(), SuspendedSeats.canReplaceSilentVoters(evidence)));
+                  other.report().generation(),
+                  evidence.getOwn().report().lastPosition(),
+                  SuspendedSeats.canReplaceSilentVoters(evidence)));
         }
       }
     }

@@ -29,7 +29,9 @@ final class SuspendedSeats {
   static boolean areOptional(Evidence evidence) {
     Membership membership = evidence.getMembership();
     return Quorum.needsEveryVoter(membership)
-        && membership.countSeats(seat -> isRunningVoter(evidence, seat) || isWitnessWithoutTakeover(evidence, seat)) >= MIN_RUNNING_VOTER_COUNT;
+        && membership.countSeats(
+                seat -> isRunningVoter(evidence, seat) || isWitnessWithoutTakeover(evidence, seat))
+            >= MIN_RUNNING_VOTER_COUNT;
   }
 
   /**

@@ -81,6 +81,23 @@ class ZoneOutageTest {
   }
 
   @Test
+  void suspendedMemberOnAnEmptyVolumeDoesNotBlockARestart() {
+    script.createGroup("A");
+    script.activateLatestFormat();
+    script.partition("DE");
+    environment.loop().runFor(5 * SECOND);
+    script.cutPower("CDE");
+    script.heal();
+    script.startEmpty("D");
+    script.settle();
+
+    script.restart("C");
+
+    script.requireWrite();
+    script.requireConvergence();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Clones would serve beside originals that use the suspended members",
       withExceptions = AssertionError.class)
@@ -169,6 +186,25 @@ class ZoneOutageTest {
     witness.setDiskHung(false);
     script.cutPower("W");
     script.requireConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The voters have promised, and so are no longer proven",
+      withExceptions = AssertionError.class)
+  void threeVotersGoOnWithoutTheirWitnessAfterAFailedPrepare() {
+    script.createGroup("A");
+    script.activateLatestFormat();
+    script.partition("DE");
+    environment.loop().runFor(5 * SECOND);
+    script.dropMessages((_, _, message) -> message instanceof Message.Promise);
+    script.cutPower("W");
+    script.requireEvent(ReplicaEvent.Kind.RECOVERY_PROMISED);
+    environment.loop().runFor(2 * SECOND);
+
+    script.dropMessages((_, _, _) -> false);
+
+    assertThat(script.tryWrite()).isTrue();
   }
 
   @Test
