@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +35,17 @@ final class OutputJournal {
    *
    * @param baseId identifies the content of the cursor file that the journal continues
    * @param inode that of the output, which tells a new file from one that lacks its first lines
+   * @param modificationNanos that of the output, which tells a truncated file from such a one
    */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   private record Batch(
-      String baseId, String outputPath, long inode, long offset, String cursor, byte[] lines) {}
+      String baseId, String outputPath, long inode, long modificationNanos, long offset, String cursor, byte[] lines) {}
 
   private final Path cursorFile;
   private final Path journalFile;
   private final FileChannel output;
   private final String outputPath;
-  private final long outputInode;
+  private final Path outputFile;
   private @Nullable FileChannel journal;
   private String baseId;
 
@@ -53,7 +55,7 @@ final class OutputJournal {
     this.output = output;
     // A parent process may have opened a file that this one cannot reach by its name.
     this.outputPath = outputPath.toFile().getCanonicalPath();
-    outputInode = readInode(outputPath);
+    outputFile = outputPath;
     journalFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".pending");
     baseId = computeId(Files.exists(cursorFile) ? Files.readAllBytes(cursorFile) : new byte[0]);
     if (Files.exists(journalFile)) {
@@ -69,7 +71,7 @@ final class OutputJournal {
       journal = FileChannel.open(journalFile, WRITE);
     }
     byte[] body =
-        encodeBatch(new Batch(baseId, outputPath, outputInode, output.size(), cursor, lines));
+        encodeBatch(new Batch(baseId, outputPath, readInode(outputFile), readModificationNanos(outputFile), output.size(), cursor, lines));
     int checksum = Checksums.compute(ByteBuffer.wrap(body));
     writeBytes(
         journal, ByteBuffer.allocate(HEADER_BYTES).putInt(body.length).putInt(checksum).array());
@@ -102,10 +104,10 @@ final class OutputJournal {
     String cursor = null;
     for (Batch batch; (batch = readBatch(content)) != null && batch.baseId.equals(baseId); ) {
       if (batch.outputPath.equals(outputPath)) {
-        completeBatch(batch, output, outputInode);
+        completeBatch(batch, output, outputFile);
       } else if (Files.exists(Path.of(batch.outputPath))) {
         try (FileChannel earlierOutput = FileChannel.open(Path.of(batch.outputPath), APPEND)) {
-          completeBatch(batch, earlierOutput, readInode(Path.of(batch.outputPath)));
+          completeBatch(batch, earlierOutput, Path.of(batch.outputPath));
           earlierOutput.force(false);
         }
       } else {
@@ -118,11 +120,15 @@ final class OutputJournal {
     }
   }
 
-  private void completeBatch(Batch batch, FileChannel file, long inode) throws IOException {
+  private void completeBatch(Batch batch, FileChannel file, Path path) throws IOException {
     long writtenBytes = Math.min(batch.lines.length, file.size() - batch.offset);
     // A copy with the expected content is accepted, but an empty file has no content to compare.
-    boolean isNewFile = file.size() == 0 && inode != batch.inode;
-    if (writtenBytes < 0 || isNewFile || !hasPrefix(batch, (int) writtenBytes)) {
+    boolean wasEmptied =
+        file.size() == 0
+            && batch.lines.length > 0
+            && (readInode(path) != batch.inode
+                || readModificationNanos(path) != batch.modificationNanos);
+    if (writtenBytes < 0 || wasEmptied || !hasPrefix(batch, (int) writtenBytes)) {
       throw createChangedOutputError(batch);
     }
     file.position(file.size());
@@ -145,6 +151,10 @@ final class OutputJournal {
     return (Long) Files.getAttribute(path, "unix:ino");
   }
 
+  private static long readModificationNanos(Path path) throws IOException {
+    return Files.getLastModifiedTime(path).to(TimeUnit.NANOSECONDS);
+  }
+
   private ConfigException createChangedOutputError(Batch batch) {
     return new ConfigException(
         "the last run was killed while it appended to %s, which has since been moved or changed; put that file back, or delete %s to print the changes after the saved cursor again"
@@ -155,6 +165,7 @@ final class OutputJournal {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutputStream fields = new DataOutputStream(bytes);
     fields.writeLong(batch.inode);
+    fields.writeLong(batch.modificationNanos);
     fields.writeLong(batch.offset);
     for (byte[] field :
         List.of(
@@ -181,9 +192,10 @@ final class OutputJournal {
       return null;
     }
     long inode = content.getLong();
+    long modificationNanos = content.getLong();
     long offset = content.getLong();
     return new Batch(
-        readText(content), readText(content), inode, offset, readText(content), readField(content));
+        readText(content), readText(content), inode, modificationNanos, offset, readText(content), readField(content));
   }
 
   private static String readText(ByteBuffer content) {

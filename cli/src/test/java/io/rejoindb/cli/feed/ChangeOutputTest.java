@@ -13,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,6 +156,29 @@ class ChangeOutputTest {
 
     Files.delete(path);
     Files.move(rotatedPath, path);
+    openOutput(path, cursorFile);
+    assertThat(path).content().hasLineCount(1);
+  }
+
+  @Test
+  void truncatedOutputIsRefusedButOneThatWasNeverWrittenIsCompleted(@TempDir Path directory)
+      throws IOException {
+    FileTime creationTime = FileTime.fromMillis(0);
+    Path path = Files.createFile(directory.resolve("changes"));
+    Files.setLastModifiedTime(path, creationTime);
+    Path cursorFile = directory.resolve("cursor");
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+      ChangeOutput output = new ChangeOutput(file.getFD(), path, false, cursorFile);
+      output.writeChanges(DELETION, "first");
+      output.writeChanges(List.of(), "first");
+      assertThat(path).isNotEmptyFile();
+      file.getChannel().truncate(0);
+    }
+
+    assertThatThrownBy(() -> openOutput(path, cursorFile)).hasMessageContaining("moved or changed");
+    assertThat(path).isEmptyFile();
+
+    Files.setLastModifiedTime(path, creationTime);
     openOutput(path, cursorFile);
     assertThat(path).content().hasLineCount(1);
   }
