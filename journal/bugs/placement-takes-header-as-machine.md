@@ -6,8 +6,9 @@
 
 **Cause.** Any two words are a machine, and this one seemed to be a further zone.
 
-**Fix.** A first line whose zone is `zone` is refused. A misspelled zone, or the `<none>` of `kubectl`, still counts as a zone.
+**Fix.** A first line whose zone is `zone` is refused. So is one whose two words are both usual names of such columns, as in `hostname az` or `NAME REGION`: the first fix missed those.
+A header of other words cannot be distinguished from a machine. A misspelled zone, or the `<none>` of `kubectl`, still counts as a zone.
 
-**Cost.** A zone that is named `zone` cannot come first.
+**Cost.** A zone that is named `zone` cannot come first, nor a machine such as `server` in a zone such as `rack`.
 
 **Test.** `PlacementTest.rejectsAHeaderLine`.

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -33,6 +34,15 @@ public record Placement(
   /** A witness of this many groups uses about as much CPU and network as one replica. */
   private static final int WITNESS_GROUPS_PER_REPLICA = 15;
 
+  /** Such as {@code hostname}, {@code node-name} or {@code internal-ip}. */
+  private static final Pattern HOST_COLUMN_NAME =
+      Pattern.compile(
+          "([-_]?(host|name|node|machine|server|instance|address|addr|ip|dns|fqdn|id|private|public|internal|external))+");
+
+  /** Such as {@code az}, {@code failure-domain} or {@code topology.kubernetes.io/zone}. */
+  private static final Pattern ZONE_COLUMN_NAME =
+      Pattern.compile(".*(zone|az|region|rack|dc|datacenter|datacentre|domain|location|site)([-_]?(name|id))?");
+
   /** A host and its failure domain. */
   public record Machine(String host, String zone) {}
 
@@ -42,9 +52,9 @@ public record Placement(
     for (TextFiles.Row row : TextFiles.splitRows(TextFiles.readText(file))) {
       try {
         Machine machine = parseMachine(row.fields());
-        if (machinesByHost.isEmpty() && machine.zone().equals("zone")) {
+        if (machinesByHost.isEmpty() && isHeader(machine)) {
           throw new IllegalArgumentException(
-              "this line is a header, not a machine; delete it, or start it with #");
+              "this line looks like a header; delete it or start it with #, or if it is a machine, list another one first");
         }
         if (machinesByHost.put(machine.host(), machine) != null) {
           throw new IllegalArgumentException(machine.host() + " is listed twice");
@@ -57,6 +67,12 @@ public record Placement(
       throw new ConfigException(file + ": expected at least one HOST ZONE line");
     }
     return List.copyOf(machinesByHost.values());
+  }
+
+  private static boolean isHeader(Machine machine) {
+    return machine.zone().equals("zone")
+        || (HOST_COLUMN_NAME.matcher(machine.host()).matches()
+            && ZONE_COLUMN_NAME.matcher(machine.zone()).matches());
   }
 
   /** Places every process; those on one machine get consecutive ports from {@code basePort}. */
