@@ -233,6 +233,11 @@ public final class FakeCluster implements ProcessGateway {
       return Observation.ofFailure(
           name, address, new StatusFailure(StatusFailure.Kind.NOT_LISTENING, "connection refused"));
     }
+    if (process.lateStatusCount > 0) {
+      process.lateStatusCount--;
+      return Observation.ofFailure(
+          name, address, new StatusFailure(StatusFailure.Kind.NO_ANSWER, "scripted timeout"));
+    }
     if (process.failureKind != null) {
       return Observation.ofFailure(
           name, address, new StatusFailure(process.failureKind, "scripted failure"));

@@ -45,6 +45,10 @@ public final class FakeProcess {
   public Address address;
   public StatusFailure.Kind failureKind;
 
+  /** This many further requests for the status time out. */
+  public int lateStatusCount;
+
+
   /** Null for that of a finalized process with the layout of the cluster. */
   public ProcessConfiguration configuration;
 

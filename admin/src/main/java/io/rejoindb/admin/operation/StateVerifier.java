@@ -68,6 +68,8 @@ public final class StateVerifier {
   /** Groups share machines, so only a few read all their data at a time. */
   private static final int GROUP_CONCURRENCY = 8;
 
+  private static final int MAX_STATUS_ATTEMPT_COUNT = 3;
+
   private final AdminClient client;
   private final Supplier<Poller> pollers;
 
@@ -98,7 +100,7 @@ public final class StateVerifier {
   }
 
   public GroupDigests verifyGroup(GroupId group) {
-    GroupView view = client.observeGroup(group);
+    GroupView view = observeUntilAnswered(group);
     DigestReport marker = appendMarker(view);
     Map<MemberName, DigestReport> reports = new TreeMap<>();
     List<MemberDigest> witnesses = new ArrayList<>();
@@ -126,10 +128,22 @@ public final class StateVerifier {
         group, compareReports(reports.values(), witnesses), marker.index(), members, witnesses);
   }
 
+  /** One late status, as on a busy machine, must not void a member's whole verification. */
+  private GroupView observeUntilAnswered(GroupId group) {
+    for (int attempt = 1; ; attempt++) {
+      GroupView view = client.observeGroup(group);
+      if (attempt == MAX_STATUS_ATTEMPT_COUNT
+          || view.getSeats().stream()
+              .noneMatch(seat -> view.getObservation(seat.name()).isStateUnknown())) {
+        return view;
+      }
+    }
+  }
+
   /** A member can find damage, be rebuilt and apply the marker again between two polls. */
   private void discardReportsOfNewGenerations(
       GroupView initialView, Map<MemberName, DigestReport> reports) {
-    GroupView finalView = client.observeGroup(initialView.group());
+    GroupView finalView = observeUntilAnswered(initialView.group());
     reports.replaceAll((name, report) ->
         report.state() == State.COMPUTED
                 && !findGeneration(initialView, name).equals(findGeneration(finalView, name))

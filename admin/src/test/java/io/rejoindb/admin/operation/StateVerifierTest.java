@@ -64,6 +64,25 @@ class StateVerifierTest {
     assertThat(verifier.verifyGroup(new GroupId(0)).verdict()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0, IDENTICAL", "0, 1, IDENTICAL", "100, 0, INCOMPLETE", "0, 100, INCOMPLETE"})
+  void oneLateStatusDiscardsNoDigest(int countBefore, int countAfter, StateVerifier.Verdict expected)
+      throws IOException {
+    FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
+    cluster.digestReport = DigestReport.ofVerified(new LogIndex(7), "ab", 1);
+    FakeProcess member = cluster.getProcess("orders-0-1");
+    member.lateStatusCount = countBefore;
+    Supplier<Poller> pollers =
+        () -> {
+          member.lateStatusCount = countAfter;
+          return FakeCluster.createPoller(Duration.ofSeconds(1));
+        };
+
+    StateVerifier verifier = new StateVerifier(cluster.client, pollers);
+
+    assertThat(verifier.verifyGroup(new GroupId(0)).verdict()).isEqualTo(expected);
+  }
+
   @Test
   void identicalReplicasDoNotSufficeWhileTheOwnersOfTheSlotsAreUnknown() throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);

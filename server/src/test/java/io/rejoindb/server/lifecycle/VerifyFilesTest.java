@@ -57,7 +57,7 @@ class VerifyFilesTest {
     List.of("t-0-0", "t-0-1", "t-0-2").forEach(cluster::start);
     leader = cluster.awaitGroup(GroupStatus::healthy).leader().value();
     assertThat(cluster.execute("GET order")).isEqualTo("shipped");
-    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
+    assertVerdict(StateVerifier.Verdict.IDENTICAL);
   }
 
   @AfterEach
@@ -71,7 +71,7 @@ class VerifyFilesTest {
     cacheAllRecords(0, "24h");
     damageFirstFile(leader, parent, glob);
 
-    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.INCOMPLETE);
+    assertVerdict(StateVerifier.Verdict.INCOMPLETE);
 
     cluster.getRun(leader).awaitEvent(LifecycleEvent.VOLUME_CORRUPT);
     cluster.awaitGroup(GroupStatus::healthy);
@@ -112,7 +112,7 @@ class VerifyFilesTest {
     Path volume = cluster.getVolume(leader);
     invertByte(volume.resolve("identity-a"));
 
-    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
+    assertVerdict(StateVerifier.Verdict.IDENTICAL);
 
     assertThat(volume.resolve("identity-a")).hasSameBinaryContentAs(volume.resolve("identity-b"));
   }
@@ -122,8 +122,8 @@ class VerifyFilesTest {
     cacheAllRecords(1, "24h");
     damageFirstFile("t-witness-0", "log", "*.log");
 
-    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.INCOMPLETE);
-    assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
+    assertVerdict(StateVerifier.Verdict.INCOMPLETE);
+    assertVerdict(StateVerifier.Verdict.IDENTICAL);
   }
 
   @ParameterizedTest
@@ -213,7 +213,7 @@ class VerifyFilesTest {
         .until(() -> {
           boolean isCompacted = listFiles(member, "store", TABLE_GLOB).size() == 1;
           if (!isCompacted) {
-            assertThat(verifyGroup()).isEqualTo(StateVerifier.Verdict.IDENTICAL);
+            assertVerdict(StateVerifier.Verdict.IDENTICAL);
           }
           return isCompacted;
         });
@@ -228,10 +228,11 @@ class VerifyFilesTest {
     }
   }
 
-  private StateVerifier.Verdict verifyGroup() {
-    return new StateVerifier(cluster.getAdmin(), InProcessCluster::createPoller)
-        .verifyGroup(InProcessCluster.GROUP)
-        .verdict();
+  private void assertVerdict(StateVerifier.Verdict expected) {
+    StateVerifier.GroupDigests digests =
+        new StateVerifier(cluster.getAdmin(), InProcessCluster::createPoller)
+            .verifyGroup(InProcessCluster.GROUP);
+    assertThat(digests.verdict()).as("the verdict of %s", digests).isEqualTo(expected);
   }
 
   private static void invertByte(Path path) throws IOException {
