@@ -76,7 +76,7 @@ def record_and_check(launcher, directory, base_port, configuration, seed, select
     try:
         run_audit(launcher, directory, base_port, configuration, seed, selected_faults, history)
     except Exception:
-        return False, ["the run did not complete", traceback.format_exc()]
+        history.add_event("aborted", traceback=traceback.format_exc())
     finally:
         history.save_to(directory / "history.json")
     return check_history(history)

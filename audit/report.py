@@ -9,6 +9,26 @@ from .checks.service import list_refused_requests
 from .mutations import is_mutation_detected
 
 MAXIMUM_EXAMPLE_LENGTH = 700
+CHECKS_OF_RESTORES = {"backup_is_committed_prefix", "versions_across_histories"}
+CHECKS_OF_FINAL_VALUES = {
+    "acknowledged_writes_survive",
+    "rejected_writes_are_absent",
+    "writes_apply_once",
+    "reads_return_committed_values",
+    "real_time_order",
+    "transactions_are_atomic",
+    "watch",
+    "version_conditions",
+}
+
+
+def list_impossible_checks(history):
+    """Returns the names of the checks that need a step which an aborted run has not reached."""
+    if not history.list_events("aborted"):
+        return set()
+    if history.list_events("final_values_read"):
+        return CHECKS_OF_RESTORES
+    return CHECKS_OF_RESTORES | CHECKS_OF_FINAL_VALUES
 
 
 def check_history(history):
@@ -32,13 +52,21 @@ def check_history(history):
         f"{refused_count} requests were answered while no service was allowed; "
         f"{len(history.list_events('observation'))} direct observations",
     ]
-    has_passed = True
+    aborts = history.list_events("aborted")
+    lines += [f"the run did not complete: {event['traceback']}" for event in aborts]
+    has_passed = not aborts
+    impossible_checks = list_impossible_checks(history)
     for name, check in CHECKS.items():
+        if name in impossible_checks:
+            lines.append(f"{name:32}not checked")
+            continue
         violations = list(check(model))
         if violations:
             lines.append(f"{name:32}FAILED: {len(violations)} violations")
             lines += [f"    {text[:MAXIMUM_EXAMPLE_LENGTH]}" for text in violations[:3]]
             has_passed = False
+        elif aborts:
+            lines.append(f"{name:32}passed")  # The history may lack the request to falsify.
         elif is_mutation_detected(name, model):
             lines.append(f"{name:32}passed, and fails on a falsified history")
         else:

@@ -26,16 +26,23 @@ def run_audit(launcher, directory, base_port, configuration, seed, selected_faul
         cluster.run_tool("init")
         injector = Injector(cluster, history, seed)
         injector.wait_until_repaired()
-        with create_mixed_load(cluster, history):
-            for fault in injector.random.sample(selected_faults, len(selected_faults)):
-                print(f"{directory.name}: {fault.__name__}", flush=True)
-                history.add_event("fault", name=fault.__name__)
-                fault(injector)
-                injector.wait_until_repaired()
-            take_backup(injector, backup_directory)
-        faults.restart_site(injector)
-        injector.wait_until_repaired()
-        read_back(cluster, history, "final")
+        try:
+            with create_mixed_load(cluster, history):
+                for fault in injector.random.sample(selected_faults, len(selected_faults)):
+                    print(f"{directory.name}: {fault.__name__}", flush=True)
+                    history.add_event("fault", name=fault.__name__)
+                    fault(injector)
+                    injector.wait_until_repaired()
+                take_backup(injector, backup_directory)
+            faults.restart_site(injector)
+            injector.wait_until_repaired()
+        except Exception:
+            # The checks need the final values. The fault may have left members paused or down.
+            cluster.close()
+            cluster.start_members(cluster.ports)
+            read_final_values(cluster, history)
+            raise
+        read_final_values(cluster, history)
         injector.record_observation("replicas_identical", "verify", 0, cluster.run_tool("verify"))
         for phase in ("first_restore", "second_restore"):
             restore_backup(injector, backup_directory, base_port + RESTORED_PORT_OFFSET, phase)
@@ -47,6 +54,11 @@ def run_audit(launcher, directory, base_port, configuration, seed, selected_faul
             code for code in cluster.list_exit_codes() if code not in EXPECTED_EXIT_CODES
         ]
         injector.record_observation("no_crash", "unexpected exit codes", [], crash_codes)
+
+
+def read_final_values(cluster, history):
+    read_back(cluster, history, "final")
+    history.add_event("final_values_read")
 
 
 def create_cluster(launcher, directory, base_port, configuration):
