@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ final class GroupRecord implements Observer {
   private final Map<Long, Long> buildMillisByWriteId = new HashMap<>();
   private final List<Acknowledgement> acknowledgements = new ArrayList<>();
   private final List<ServingStart> servingStarts = new ArrayList<>();
+  private final NavigableMap<Long, Long> correctMillisByMaxReading = new TreeMap<>();
   private @Nullable CoreHost lastLeader;
 
   /** The latest time that a former leader can have reported, which the archive does not revoke. */
@@ -103,8 +106,18 @@ final class GroupRecord implements Observer {
     return acknowledgements.stream().filter(each -> each.timeMillis < beforeMillis);
   }
 
-  long getMaxClockErrorMillis() {
-    return acknowledgements.stream().mapToLong(Acknowledgement::clockErrorMillis).max().orElse(0);
+  /** Returns the earliest correct time at which this group's clock can have shown {@code timeMillis}. */
+  long findEarliestCorrectMillis(long timeMillis) {
+    Map.Entry<Long, Long> reading = correctMillisByMaxReading.ceilingEntry(timeMillis);
+    return reading == null ? timeMillis : Math.min(timeMillis, reading.getValue());
+  }
+
+  private void recordMaxReading(CoreHost leader) {
+    long timeMillis = ProcessClocks.getCorrectMillis(loop);
+    long maxMillis = Math.max(maxReportedMillis, timeMillis + getClockErrorMillis(leader));
+    if (correctMillisByMaxReading.ceilingKey(maxMillis) == null) {
+      correctMillisByMaxReading.put(maxMillis, timeMillis);
+    }
   }
 
   /** Returns whether a leader of {@code historyId} began to serve between the two times. */
@@ -135,6 +148,9 @@ final class GroupRecord implements Observer {
 
   @Override
   public void onEntriesAppended(CoreHost core, HistoryId history, List<LogEntry> appended) {
+    if (core.getSession() != null) {
+      recordMaxReading(core);
+    }
     boolean isTimeKnown = !core.getProcess().hasBeenPaused() && core.getSession() != null;
     for (LogEntry entry : appended) {
       long timeMillis =

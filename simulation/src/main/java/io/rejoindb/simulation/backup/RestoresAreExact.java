@@ -186,7 +186,7 @@ final class RestoresAreExact {
      */
     void checkCopyIsCurrent(Map<GroupId, RestoredRows> restoredGroups) {
       SlotOwnership restored = readOwnership();
-      long limitMillis = point.getCompleteTime().toEpochMilli() - record.getMaxClockErrorMillis();
+      long limitMillis = record.findEarliestCorrectMillis(point.getCompleteTime().toEpochMilli());
       site.records.forEach((group, other) -> {
         RestoredRows otherRows = restoredGroups.get(group);
         // Most writes share their instance, and comparing the contents is slow.

@@ -13,6 +13,7 @@ import io.rejoindb.simulation.control.Convergence;
 import io.rejoindb.simulation.control.Operator;
 import io.rejoindb.simulation.host.CoreHost;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,8 @@ final class SiteOperator {
     FENCED_MACHINE_REUSED_EARLY,
     LOST_MEMBER_HAS_UNFENCED_VOLUME,
     INTACT_MEMBER_HAS_FENCED_VOLUME,
-    REPLACEMENT_DETACHED_INTACT_VOLUME
+    REPLACEMENT_DETACHED_INTACT_VOLUME,
+    NO_FREE_MACHINE
   }
 
   private final Machines machines;
@@ -45,21 +47,43 @@ final class SiteOperator {
         return;
       }
     }
-    throw new Convergence(machines.getGroup()).createViolation();
+    if (!tryProvideMachine()) {
+      throw new Convergence(machines.getGroup()).createViolation();
+    }
+    machines.getGroup().environment().counters().increment(OperatorCause.NO_FREE_MACHINE);
+  }
+
+  /** Fenced machines and spares can leave a serving group no machine for a replacement. */
+  private boolean tryProvideMachine() {
+    List<Placement.Machine> unassignedMachines =
+        Machines.ALL.stream().filter(machine -> machines.listAssignedNames(machine).isEmpty()).toList();
+    if (unassignedMachines.isEmpty()
+        || unassignedMachines.stream()
+            .anyMatch(machine -> machines.getState(machine) != MachineState.FENCED)
+        || machines.getGroup().cluster().listServingCores().isEmpty()) {
+      return false;
+    }
+    machines.bringUp(unassignedMachines.getFirst());
+    return true;
   }
 
   private @Nullable OperatorCause tryRemoveCause(ReplicaStatus status) {
     RecoveryObstacle obstacle = status.obstacle();
     MembershipEntry entry = status.membership();
-    if (obstacle == null || entry == null) {
+    if (obstacle == null || entry == null || !obstacle.kind().isResolvedByDeclaration()) {
       return null;
     }
+    boolean isLostVolumeAwaited =
+        entry.membership().seats().stream()
+            .filter(seat -> obstacle.members().contains(seat.name()))
+            .map(Seat::generation)
+            .anyMatch(generation ->
+                generation != null && machines.findMachineOfLostVolume(generation).isPresent());
     for (Seat seat : entry.membership().seats()) {
       Generation generation = seat.generation();
       if (generation != null && !seat.isWitness()) {
-        boolean isAwaited =
-            obstacle.kind().isResolvedByDeclaration() && obstacle.members().contains(seat.name());
-        OperatorCause cause = tryRemoveCause(seat.name(), generation, isAwaited);
+        boolean isAwaited = obstacle.members().contains(seat.name());
+        OperatorCause cause = tryRemoveCause(seat.name(), generation, isAwaited, isLostVolumeAwaited);
         if (cause != null) {
           return cause;
         }
@@ -69,10 +93,11 @@ final class SiteOperator {
   }
 
   private @Nullable OperatorCause tryRemoveCause(
-      MemberName name, Generation generation, boolean isAwaited) {
+      MemberName name, Generation generation, boolean isAwaited, boolean isLostVolumeAwaited) {
     Placement.Machine machine = machines.findMachineOfLostVolume(generation).orElse(null);
     if (machine == null) {
-      return isKubernetes() ? tryClarifyIntactVolume(name, generation) : null;
+      // Counted as damaged, an intact member also keeps the controller from declaring a lost one.
+      return isKubernetes() && (isAwaited || isLostVolumeAwaited) ? tryClarifyIntactVolume(name, generation) : null;
     }
     if (!isAwaited) {
       return null;
