@@ -149,6 +149,8 @@ its time; [the manual](../README.md#documentation) describes today's. [bugs/](bu
 - [site-simulation](site-simulation.md): Gossip among up to 4,000 groups
 - [fake-scheduler](fake-scheduler.md): Faults on real processes, within the fault bound
 - [real-process-faults](real-process-faults.md): Disk and link faults, and power loss
+- [power-loss-test](power-loss-test.md): A disk that drops and tears unflushed writes
+- [documented-durations](documented-durations.md): Which tests assert the manual's durations
 - [hour-of-churn](hour-of-churn.md): An hour of scheduler faults
 - [history-checker](history-checker.md): Checking every operation of a large history
 - [independent-check](independent-check.md): The audit, and what it found

@@ -176,7 +176,7 @@ which replaced the table without an error, presumably from the block cache. A me
 The setup now leaves one compacted table, so that the next flush starts no compaction, and caches its block by reading a second key. The damage was then found in all 49 runs that reached it.
 With a `verify` that skips the checkpoint's files, the case fails, as it must. A first version, which read the first key again, passed with that mutant.
 
-The 50th run, at a load average of about 80, got `INCOMPLETE` in the setup, before any damage. Five minutes of repetitions did not reproduce that, and its cause is unknown.
+The 50th run, at a load average of about 80, got `INCOMPLETE` in the setup, before any damage. Five minutes of repetitions did not reproduce that. [A late status](bugs/late-status-voids-verification.md) is the likely cause.
 
 ## The copied volumes of `ServerProcessTest`
 
@@ -788,3 +788,19 @@ The server now [ends a stalled pipeline](bugs/gateway-pipeline-deadlock.md) with
 
 `PromiseConflictsTest.moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace` gets its first refusal from the leader instead of the command, and expects the leader's text in the second.
 A leader first asks its members within 5 s of its election, and the test could stop the replica before that. A member that stops so early is still unknown.
+
+## Narrower allowances, and restored assertions
+
+This section is by the change's author.
+
+| Check | Change |
+| --- | --- |
+| `RestoresAreExact.checkCopyIsCurrent` | It subtracted the largest clock error of the whole run. It now stops at the first moment at which a leader of that group can have logged the point's time. |
+| `SiteOperator` | Its two remedies for an intact volume need a recovery that waits for a declaration: of that member, or of one whose volume is really lost. |
+| `SiteOperator`, **looser** | It returns a fenced machine if the group serves and every other machine has a process. In seed 173 of `CONTROLLER`, three fenced machines and a spare left none, and the controller waited as its manual says. That was 1 of 1,500 seeds. |
+| `RefusedOpenTest` | It replaces the deleted assertion of `GroupStateTest`, and fails if the compactor starts before the validation. |
+| `ServerProcessTest` | A new case has the duplicate witness that starts empty. The old assertion, that its predecessor displaces it, contradicts [the rule for replacements](../docs/protocol.md#replaced-volumes). It must join all groups instead. |
+| Nine acceptance tests | They [assert documented durations](documented-durations.md). |
+| The audit | After a timeout it restarts the cluster, reads every key, and runs each check that needs no restore. Without final values, it names the checks that it omits. The run still fails. |
+
+`Operator.declareAwaitedVolumesLost` is unchanged: it still kills duplicates first, and takes a witness's own report.

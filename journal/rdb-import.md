@@ -20,4 +20,5 @@ Only the chosen design was built.
 ## What was learned
 
 - Valkey 8.0.1 and 9.1.0 disagree on the trailing size of a listpack element of exactly 16,383 bytes: three bytes, or two. The reader takes both. The writer follows 9.1, so 8.0.1 may refuse a stream with a field of 16,378 bytes.
-- `DumpRestoreTest` exchanges every encoding that Valkey 9.1 writes, in both directions. Valkey's own tests cover the first two revisions of streams. Ziplists were checked only by a dry run on the samples in Valkey's repository.
+  Redis 7.2.11, with `sanitize-dump-payload yes`, did refuse it, and took every other value of `DumpRestoreTest`. A string of that length has only one encoding, so no payload suits both. The next such size, 2,097,146 bytes, was not run.
+- `DumpRestoreTest` exchanges every encoding that Valkey 9.1 writes, in both directions. Valkey's own tests cover the first two revisions of streams. For ziplists it compares the values of a hash, a sorted set and a list that Redis 6.2.6 has dumped.

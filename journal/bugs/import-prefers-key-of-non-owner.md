@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RdbConverterTest` and `SourceImportTest`.
+**Test.** `RdbConverterTest` and `SourceImportTest`. `refusesFilesOfAClusterBeforeValkey8ThatShareAKey` is expected to fail: refusing every shared key would also refuse the merge of standalone servers, and still miss a key that its owner has deleted.

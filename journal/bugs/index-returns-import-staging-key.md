@@ -11,3 +11,4 @@
 **Cost.** A comparison of each hit's first byte.
 
 **Test.** `IndexTest.importCreatesTheIndexesOfAnExport`, and `MovedSlotsRestoreTest.anExportHasTheLatestCatalogOfAnyGroupAndNoTemporaryKey`.
+`ScanTest.temporaryKeyOfAnInterruptedImportIsNeitherListedNorCounted` is expected to fail. The feed cannot omit these keys, since the final rename is a patch that builds on them, and `DBSIZE` reads a replicated count, which all releases must compute alike.

@@ -48,7 +48,6 @@ public final class FakeProcess {
   /** This many further requests for the status time out. */
   public int lateStatusCount;
 
-
   /** Null for that of a finalized process with the layout of the cluster. */
   public ProcessConfiguration configuration;
 

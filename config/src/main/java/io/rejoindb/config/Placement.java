@@ -41,7 +41,8 @@ public record Placement(
 
   /** Such as {@code az}, {@code failure-domain} or {@code topology.kubernetes.io/zone}. */
   private static final Pattern ZONE_COLUMN_NAME =
-      Pattern.compile(".*(zone|az|region|rack|dc|datacenter|datacentre|domain|location|site)([-_]?(name|id))?");
+      Pattern.compile(
+          ".*(zone|az|region|rack|dc|datacenter|datacentre|domain|location|site)([-_]?(name|id))?");
 
   /** A host and its failure domain. */
   public record Machine(String host, String zone) {}

@@ -89,7 +89,17 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HOST ZONE", "NAME  ZONE", "# machines\nhost zone", "hostname az", "NAME REGION", "ip rack", "INTERNAL-IP AvailabilityZone", "node failure_domain"})
+  @ValueSource(
+      strings = {
+        "HOST ZONE",
+        "NAME  ZONE",
+        "# machines\nhost zone",
+        "hostname az",
+        "NAME REGION",
+        "ip rack",
+        "INTERNAL-IP AvailabilityZone",
+        "node failure_domain"
+      })
   void rejectsAHeaderLine(String header, @TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("machines"), header + "\ndb1 a\n");
 
@@ -98,7 +108,8 @@ class PlacementTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"server a", "node east", "db1 rack", "host1 zone1"})
-  void acceptsAMachineThatResemblesAHeader(String line, @TempDir Path directory) throws IOException {
+  void acceptsAMachineThatResemblesAHeader(String line, @TempDir Path directory)
+      throws IOException {
     Path file = Files.writeString(directory.resolve("machines"), line);
 
     assertThat(Placement.readMachines(file)).hasSize(1);

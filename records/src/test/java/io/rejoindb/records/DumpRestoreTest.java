@@ -9,7 +9,9 @@ import io.rejoindb.resp.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,9 +25,7 @@ class DumpRestoreTest {
   private static final String NUMBERS =
       " 0 1 -1 127 128 -4096 4096 40000 -9000000 3000000000 -9223372036854775808 007";
   private static final String TEXTS =
-      IntStream.of(63, 64, 122, 123, 4095, 4096, 16_377, 16_378, 16_379)
-          .mapToObj(length -> " " + "x".repeat(length))
-          .collect(Collectors.joining());
+      createTexts(63, 64, 122, 123, 4095, 4096, 16_377, 16_378, 16_379);
   private static final String MANY =
       IntStream.range(0, 600)
           .mapToObj(index -> " " + index + ".5 m" + index)
@@ -89,6 +89,30 @@ class DumpRestoreTest {
     }
   }
 
+  /** Each line of the file is Redis 6.2.6's {@code DUMP} after the command of the same index. */
+  @Test
+  void ziplistsKeepTheirContent() throws IOException {
+    String elements = NUMBERS + createTexts(63, 64, 254, 16_383, 16_384) + " 12";
+    List<String> commands =
+        List.of(
+            "HSET k" + elements,
+            "ZADD k 1 a 1.5e300 b -inf c 0.1 7 -300 -9000000",
+            "RPUSH k" + elements);
+    List<String> payloads =
+        Files.readAllLines(Path.of("src/test/resources/redis-6.2-ziplists.base64"));
+    for (int index = 0; index < commands.size(); index++) {
+      group.call("DEL k");
+      group.call(commands.get(index));
+      byte[][] listing = splitWords(LISTINGS.get(group.call("TYPE k")));
+      List<String> expected = normalizeReply(executeCommand(listing));
+      group.call("DEL k");
+
+      byte[] payload = Base64.getDecoder().decode(payloads.get(index));
+      assertThat(executeCommand(createRestore(payload))).isEqualTo(Reply.OK);
+      assertThat(normalizeReply(executeCommand(listing))).isEqualTo(expected);
+    }
+  }
+
   @Test
   void damagedPayloadWithAValidChecksumIsRefusedOrGivesAReadableValue() throws IOException {
     Random random = new Random(1);
@@ -114,6 +138,12 @@ class DumpRestoreTest {
       }
     }
     assertThat(refusalCount).isPositive();
+  }
+
+  private static String createTexts(int... lengths) {
+    return IntStream.of(lengths)
+        .mapToObj(length -> " " + "x".repeat(length))
+        .collect(Collectors.joining());
   }
 
   private static byte[] createPayload(ValkeyServer valkey, String commands) throws IOException {

@@ -2,10 +2,12 @@ package io.rejoindb.records;
 
 import static io.rejoindb.records.TestConnection.format;
 import static io.rejoindb.records.TestConnection.getElements;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.resp.Reply;
+import io.rejoindb.resp.StagingKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +30,17 @@ class ScanTest extends ServingFixture {
       int expectedNumber = index == 149 ? 151 : index + 1;
       assertThat(pages.get(index)).startsWith("[{t}%03d [[".formatted(expectedNumber));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The temporary keys of an import are ordinary records until they expire",
+      withExceptions = AssertionError.class)
+  void temporaryKeyOfAnInterruptedImportIsNeitherListedNorCounted() {
+    client.call("HSET " + new String(StagingKeys.createKey(0), US_ASCII) + " field value");
+
+    assertThat(List.of(client.call("SCAN 0"), client.call("DBSIZE")))
+        .containsExactly("[0 []]", "0");
   }
 
   @Test

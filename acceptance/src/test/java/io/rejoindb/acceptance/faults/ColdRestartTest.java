@@ -5,6 +5,7 @@ import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import static io.rejoindb.acceptance.faults.WitnessTest.declareLostOnceAwaited;
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
 import io.rejoindb.acceptance.fixture.Clusters;
@@ -14,6 +15,7 @@ import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.consensus.status.RecoveryObstacle;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.Volumes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -61,7 +63,11 @@ class ColdRestartTest {
             GROUP, status -> status.obstacle() == RecoveryObstacle.Kind.WAITING_FOR_VOLUMES);
         declareLostOnceAwaited(cluster, members.get(1));
       }
-      assertValue(client, KEY, "round " + round);
+      for (MemberName name : names) {
+        cluster.getProcess(name).waitForEvent("GENERATION_OPENED", LocalCluster.TIMEOUT);
+      }
+      String expected = "round " + round;
+      assertWithin(Duration.ofSeconds(3), () -> assertValue(client, KEY, expected));
       cluster.waitUntilHealthy();
     }
     load.verify();

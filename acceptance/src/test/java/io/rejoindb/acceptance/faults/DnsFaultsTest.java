@@ -1,6 +1,7 @@
 package io.rejoindb.acceptance.faults;
 
 import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +65,8 @@ class DnsFaultsTest {
   void leaderHandsOverWhenItsRecordIsRemoved() throws Exception {
     group.setRecords(leader);
 
-    assertThat(group.waitForReply(Reply.bulk("paid"), "GET", KEY)).isNotEqualTo(leader);
+    assertWithin(
+        Duration.ofSeconds(10),
+        () -> assertThat(group.waitForReply(Reply.bulk("paid"), "GET", KEY)).isNotEqualTo(leader));
   }
 }

@@ -4,6 +4,7 @@ import static io.rejoindb.acceptance.faults.GroupAssertions.GROUP;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import static io.rejoindb.acceptance.faults.GroupAssertions.waitForOtherLeader;
 import static io.rejoindb.acceptance.faults.GroupAssertions.waitForReason;
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
@@ -49,7 +50,7 @@ class LinkFaultsTest {
     List<MemberName> sources = cluster.getLayout().getAllProcesses();
 
     sources.forEach(source -> setCut(source, leader, true));
-    waitForOtherLeader(cluster, leader);
+    assertWithin(ELECTION_TIMEOUT, () -> waitForOtherLeader(cluster, leader));
     load.waitForWrites();
 
     sources.forEach(source -> setCut(source, leader, false));
@@ -82,7 +83,7 @@ class LinkFaultsTest {
   void connectionsThatStayOpenButDeliverNothingAreReplaced() throws Exception {
     cluster.getLinks().stallOpenConnections();
 
-    load.waitForWrites();
+    assertWithin(Duration.ofSeconds(4), load::waitForWrites);
     cluster.waitUntilHealthy();
     // An election needs the connections between followers, which may have been idle so far.
     cluster.kill(List.of(cluster.waitForLeader(GROUP)));

@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.faults;
 
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
@@ -48,7 +49,7 @@ class StandbyTest {
                 && GroupAssertions.findStatus(cluster, restarted)
                     .filter(status -> status.report().has(Report.Flag.WARM))
                     .isPresent());
-    cluster.getProcess(leader).stop();
+    assertWithin(Duration.ofSeconds(3), () -> cluster.getProcess(leader).stop());
 
     assertThat(cluster.waitForLeader(GroupAssertions.GROUP)).isEqualTo(restarted);
     load.verify();

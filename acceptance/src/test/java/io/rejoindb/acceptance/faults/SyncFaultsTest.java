@@ -6,6 +6,7 @@ import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
 import static io.rejoindb.acceptance.faults.GroupAssertions.moveLeaderTo;
 import static io.rejoindb.acceptance.faults.GroupAssertions.waitForOtherLeader;
 import static io.rejoindb.acceptance.faults.GroupAssertions.waitForReason;
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 import static io.rejoindb.testbed.cluster.LocalCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import io.rejoindb.acceptance.fixture.SyncFaults;
 import io.rejoindb.client.Commands;
 import io.rejoindb.testbed.cluster.LocalCluster;
 import io.rejoindb.testbed.cluster.ServerProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +51,7 @@ class SyncFaultsTest {
     ServerProcess leader = cluster.getProcess(cluster.waitForLeader(GROUP));
 
     faults.blockSyncs(leader);
-    waitForOtherLeader(cluster, leader.getName());
+    assertWithin(Duration.ofSeconds(2), () -> waitForOtherLeader(cluster, leader.getName()));
     load.waitForWrites();
     waitForReason(cluster, leader.getName(), "a write to its volume does not complete");
     assertThat(cluster.getAdmin().getGroupStatus(GROUP).healthy()).isFalse();
@@ -65,7 +67,7 @@ class SyncFaultsTest {
     ServerProcess leader = cluster.getProcess(cluster.waitForLeader(GROUP));
     faults.slowSyncs(leader);
 
-    waitForOtherLeader(cluster, leader.getName());
+    assertWithin(Duration.ofSeconds(3), () -> waitForOtherLeader(cluster, leader.getName()));
     Conditions.waitUntil(
         "the slow syncs to be reported",
         () ->

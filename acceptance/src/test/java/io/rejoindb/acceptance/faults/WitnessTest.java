@@ -5,6 +5,7 @@ import static io.rejoindb.acceptance.faults.GroupAssertions.KEY;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertGroupRefuses;
 import static io.rejoindb.acceptance.faults.GroupAssertions.assertValue;
 import static io.rejoindb.acceptance.faults.GroupAssertions.listLeaderFirst;
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.acceptance.fixture.BackgroundLoad;
@@ -108,7 +109,10 @@ class WitnessTest {
       for (int second = first + 1; second < names.size(); second++) {
         List<MemberName> failed = List.of(names.get(first), names.get(second));
         cluster.kill(failed);
-        assertThat(client.execute(Commands.increment(KEY, 1))).isEqualTo(++expectedCount);
+        long expected = ++expectedCount;
+        assertWithin(
+            Duration.ofMillis(300),
+            () -> assertThat(client.execute(Commands.increment(KEY, 1))).isEqualTo(expected));
         cluster.start(failed);
         cluster.waitUntilHealthy();
       }

@@ -58,12 +58,12 @@ class IndexTest {
   @Test
   void commandsWorkThroughGatewaysAndLibraries() throws Exception {
     LocalCluster cluster = startCluster();
-    ServerProcess gateway = cluster.startGateway("--timeout=1m");
+    ServerProcess gateway = cluster.startGateway("--timeout=25s");
     TextConnection client = connect(gateway);
 
     checkCommands(client);
     checkErrors(client, connect(cluster.getProcess(cluster.waitForLeader(new GroupId(0)))));
-    checkNamespace(connect(cluster.startGateway("--timeout=1m", "--namespace", "shop")), client);
+    checkNamespace(connect(cluster.startGateway("--timeout=25s", "--namespace", "shop")), client);
     checkInterruptedCreation(clusters.connect(cluster), client);
     for (RedisProtocol protocol : RedisProtocol.values()) {
       checkJedis(gateway.getAddress(), protocol);
@@ -101,7 +101,7 @@ class IndexTest {
     Cli.assertSucceeds("backup", "--config", configFile, "--directory", backups);
     Path export = clusters.createDirectory();
     Cli.assertSucceeds("export", "--config", configFile, "--directory", export);
-    assertThat(connect(cluster.startGateway("--timeout=1m")).call("FLUSHALL")).isEqualTo("OK");
+    assertThat(connect(cluster.startGateway("--timeout=25s")).call("FLUSHALL")).isEqualTo("OK");
     assertThat(client.getIndexes().search(LATE_ORDERS).totalCount()).isZero();
     Cli.assertSucceeds(
         "import",

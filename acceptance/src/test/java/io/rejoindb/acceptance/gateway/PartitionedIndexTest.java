@@ -40,7 +40,7 @@ class PartitionedIndexTest {
     Path configFile = cluster.getConfig().getFile();
     RejoinClient client = clusters.connect(cluster);
     TextConnection gateway =
-        clusters.closeLater(new TextConnection(cluster.startGateway("--timeout=1m")));
+        clusters.closeLater(new TextConnection(cluster.startGateway("--timeout=25s")));
     gateway.sendPipeline(listWrites(0, ORDER_COUNT / 2));
     assertThat(
             gateway.call(

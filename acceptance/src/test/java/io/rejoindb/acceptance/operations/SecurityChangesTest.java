@@ -1,5 +1,6 @@
 package io.rejoindb.acceptance.operations;
 
+import static io.rejoindb.acceptance.fixture.Conditions.assertWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import io.rejoindb.testbed.load.ClusterClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -151,7 +153,7 @@ class SecurityChangesTest {
   private void replaceSecretFile(String fileName, String text) throws IOException {
     Map<MemberName, Long> reloadCounts = countReloads();
     TextFiles.replaceFile(directory.resolve("secrets/" + fileName), text, TextFiles.OWNER_ONLY);
-    waitForReloads(reloadCounts);
+    assertWithin(Duration.ofMillis(500), () -> waitForReloads(reloadCounts));
   }
 
   /** Omits the last member, which may have a directory of its own. */

@@ -66,8 +66,8 @@ class StateVerifierTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0, IDENTICAL", "0, 1, IDENTICAL", "100, 0, INCOMPLETE", "0, 100, INCOMPLETE"})
-  void oneLateStatusDiscardsNoDigest(int countBefore, int countAfter, StateVerifier.Verdict expected)
-      throws IOException {
+  void oneLateStatusDiscardsNoDigest(
+      int countBefore, int countAfter, StateVerifier.Verdict expected) throws IOException {
     FakeCluster cluster = FakeCluster.createHealthy(directory, 1);
     cluster.digestReport = DigestReport.ofVerified(new LogIndex(7), "ab", 1);
     FakeProcess member = cluster.getProcess("orders-0-1");

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Key {@code b} is in slot 3300, and {@code a} in slot 15495. */
 class RdbConverterTest {
@@ -57,6 +58,21 @@ class RdbConverterTest {
     var _ = other.surveyFile();
 
     assertThatThrownBy(() -> RdbConverter.checkSlotsAreDisjoint(List.of(owner, other)))
+        .hasMessageContaining("slot 15495");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "These files equal those of two standalone servers, which may share keys",
+      withExceptions = AssertionError.class)
+  void refusesFilesOfAClusterBeforeValkey8ThatShareAKey() throws IOException {
+    String property = encodeProperty("redis-ver", "7.2.4");
+    RdbConverter other = createConverter("other", encodeSnapshot(property, "a"), SlotSet.ALL);
+    RdbConverter owner = createConverter("owner", encodeSnapshot(property, "a"), SlotSet.ALL);
+    var _ = other.surveyFile();
+    var _ = owner.surveyFile();
+
+    assertThatThrownBy(() -> RdbConverter.checkSlotsAreDisjoint(List.of(other, owner)))
         .hasMessageContaining("slot 15495");
   }
 

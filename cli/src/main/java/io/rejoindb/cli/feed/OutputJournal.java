@@ -39,7 +39,13 @@ final class OutputJournal {
    */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
   private record Batch(
-      String baseId, String outputPath, long inode, long modificationNanos, long offset, String cursor, byte[] lines) {}
+      String baseId,
+      String outputPath,
+      long inode,
+      long modificationNanos,
+      long offset,
+      String cursor,
+      byte[] lines) {}
 
   private final Path cursorFile;
   private final Path journalFile;
@@ -71,7 +77,15 @@ final class OutputJournal {
       journal = FileChannel.open(journalFile, WRITE);
     }
     byte[] body =
-        encodeBatch(new Batch(baseId, outputPath, readInode(outputFile), readModificationNanos(outputFile), output.size(), cursor, lines));
+        encodeBatch(
+            new Batch(
+                baseId,
+                outputPath,
+                readInode(outputFile),
+                readModificationNanos(outputFile),
+                output.size(),
+                cursor,
+                lines));
     int checksum = Checksums.compute(ByteBuffer.wrap(body));
     writeBytes(
         journal, ByteBuffer.allocate(HEADER_BYTES).putInt(body.length).putInt(checksum).array());
@@ -195,7 +209,13 @@ final class OutputJournal {
     long modificationNanos = content.getLong();
     long offset = content.getLong();
     return new Batch(
-        readText(content), readText(content), inode, modificationNanos, offset, readText(content), readField(content));
+        readText(content),
+        readText(content),
+        inode,
+        modificationNanos,
+        offset,
+        readText(content),
+        readField(content));
   }
 
   private static String readText(ByteBuffer content) {

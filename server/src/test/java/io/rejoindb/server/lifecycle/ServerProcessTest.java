@@ -159,12 +159,7 @@ class ServerProcessTest {
     copyDirectory(cluster.getVolume(name.value()), directory.resolve("duplicate"));
     cluster.start(name.value());
     cluster.getAdmin().waitUntilHealthy(InProcessCluster.TIMEOUT);
-    List<MemberName> stoppedMembers =
-        cluster.getAdmin().getConfig().getLayout().getMembers(new GroupId(1));
-    for (MemberName member : stoppedMembers) {
-      cluster.getRun(member.value()).stop();
-    }
-    cluster.getRun(name.value()).stop();
+    List<MemberName> stoppedMembers = stopSecondGroupAndWitness(name);
     // Group 0 admits the outdated volume first, and group 1 prefers the matching one.
     Address firstAddress = TestAddresses.assignAddress();
     Run first = cluster.start(name.value(), directory.resolve("duplicate"), firstAddress);
@@ -183,6 +178,34 @@ class ServerProcessTest {
         name,
         hasFirstExited ? cluster.getAddress(name.value()) : firstAddress,
         InProcessCluster.TIMEOUT);
+  }
+
+  @Test
+  void emptyWitnessThatOneGroupHasAdmittedJoinsAllBesideItsPredecessor() throws Exception {
+    createCluster(2, 3, 1).initialize();
+    MemberName name = new MemberName("t-witness-0");
+    List<MemberName> stoppedMembers = stopSecondGroupAndWitness(name);
+    // Group 0 admits the empty volume first, and group 1 prefers the matching one.
+    Address address = TestAddresses.assignAddress();
+    Run replacement = cluster.start(name.value(), directory.resolve("empty"), address);
+    replacement.awaitEvent(ReplicaEvent.Kind.PROVEN);
+    cluster.start(name.value()).awaitEvent(LifecycleEvent.GENERATION_OPENED);
+
+    stoppedMembers.forEach(member -> cluster.start(member.value()));
+
+    awaitReady(name, address, InProcessCluster.TIMEOUT);
+    assertThat(replacement.exitCode()).isNotDone();
+  }
+
+  /** Returns the members of group 1. */
+  private List<MemberName> stopSecondGroupAndWitness(MemberName name) throws Exception {
+    List<MemberName> stoppedMembers =
+        cluster.getAdmin().getConfig().getLayout().getMembers(new GroupId(1));
+    for (MemberName member : stoppedMembers) {
+      cluster.getRun(member.value()).stop();
+    }
+    cluster.getRun(name.value()).stop();
+    return stoppedMembers;
   }
 
   private void awaitReady(MemberName name, Address address, Duration timeout) {

@@ -106,7 +106,10 @@ final class GroupRecord implements Observer {
     return acknowledgements.stream().filter(each -> each.timeMillis < beforeMillis);
   }
 
-  /** Returns the earliest correct time at which this group's clock can have shown {@code timeMillis}. */
+  /**
+   * Returns the earliest correct time at which this group's clock can have shown {@code
+   * timeMillis}.
+   */
   long findEarliestCorrectMillis(long timeMillis) {
     Map.Entry<Long, Long> reading = correctMillisByMaxReading.ceilingEntry(timeMillis);
     return reading == null ? timeMillis : Math.min(timeMillis, reading.getValue());

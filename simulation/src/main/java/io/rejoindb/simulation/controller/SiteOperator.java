@@ -56,7 +56,9 @@ final class SiteOperator {
   /** Fenced machines and spares can leave a serving group no machine for a replacement. */
   private boolean tryProvideMachine() {
     List<Placement.Machine> unassignedMachines =
-        Machines.ALL.stream().filter(machine -> machines.listAssignedNames(machine).isEmpty()).toList();
+        Machines.ALL.stream()
+            .filter(machine -> machines.listAssignedNames(machine).isEmpty())
+            .toList();
     if (unassignedMachines.isEmpty()
         || unassignedMachines.stream()
             .anyMatch(machine -> machines.getState(machine) != MachineState.FENCED)
@@ -83,7 +85,8 @@ final class SiteOperator {
       Generation generation = seat.generation();
       if (generation != null && !seat.isWitness()) {
         boolean isAwaited = obstacle.members().contains(seat.name());
-        OperatorCause cause = tryRemoveCause(seat.name(), generation, isAwaited, isLostVolumeAwaited);
+        OperatorCause cause =
+            tryRemoveCause(seat.name(), generation, isAwaited, isLostVolumeAwaited);
         if (cause != null) {
           return cause;
         }
@@ -97,7 +100,9 @@ final class SiteOperator {
     Placement.Machine machine = machines.findMachineOfLostVolume(generation).orElse(null);
     if (machine == null) {
       // Counted as damaged, an intact member also keeps the controller from declaring a lost one.
-      return isKubernetes() && (isAwaited || isLostVolumeAwaited) ? tryClarifyIntactVolume(name, generation) : null;
+      return isKubernetes() && (isAwaited || isLostVolumeAwaited)
+          ? tryClarifyIntactVolume(name, generation)
+          : null;
     }
     if (!isAwaited) {
       return null;
