@@ -48,6 +48,7 @@ The write now goes to the leader first.
 
 With that change and the same seed, the clusters without a witness and with an untrusted one passed. The third, which had passed before, timed out in `overload_leader` without 1,000 refusals as overload in 90 s; its history was not checked.
 Its group had a leader throughout, and why it refused too few was not examined. So each cluster has passed on that code, but not all three in one run.
+The audit now checks its history after a timeout too. A leader refuses a write only after it has waited for 1 s, so that fault needs a machine that writes its 205 MB in flight more slowly. That is a guess at the cause: one later run, on three contended cores, got 4,257 refusals.
 
 ## Upgrades
 

@@ -88,7 +88,7 @@ def list_usages(requests, backup_start):
 
 def check_order(model):
     """Linearizability and the order of each connection. A restored value is read by the backup."""
-    backup_start = model.history.list_events("backup")[0]["time"]
+    backup_start = next((event["time"] for event in model.history.list_events("backup")), None)
     for key, requests in list_register_requests(model).items():
         for first, second in itertools.combinations(list_usages(requests, backup_start), 2):
             if first.precedes(second) and second.precedes(first):
