@@ -740,6 +740,9 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 - Two cases of `RecoverySourceTest.restoresTheStoreAndTheEntriesBeforeTheDamageInTheNewestSegment`, and one further test, required that nothing is restored before a gap. They now require exactly the prefix, and that the volume still reports the log's later end, on which `force-recover`'s refusal depends.
 - `ProcessClocks` allows the checkers an error of 10 ms for a jump of the monotonic clock, instead of the election timeout.
 - `ClusterRestoreTest` and `MovedSlotsRestoreTest` expect a restored epoch that is higher by two.
+
+**Second reading:** as strict or stricter. The deleted test's input and its check of the record are in `restoresTheEntriesBeforeACorruptUnflushedOne`.
+
 ## Workers in an outage
 
 `GatewayProcessTest.blockedWorkerGetsNoFatalErrorInAnOutage`, an expected failure, used an unnamed client without a namespace. The [fix](bugs/queue-workers-exit-after-outage.md) keeps the documented `NOTAPPLIED` for such a client.
@@ -749,9 +752,13 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 - The mutant "a status precedes the death of a spare" removes both conditions for retiring a spare, because each alone now passes its scenario.
 - The script that showed [two stops together](bugs/roll-skips-pending-restart.md) has its own imitation of the earlier hook. `RestartJobTest` replaces it, and runs the generated one.
 
+**Second reading:** `RestartJobTest` is stricter about the hook, but no test runs a roll with it. The mutant is weaker: it no longer shows that the comparison of two inventories is needed.
+
 ## A stopped archiver
 
 The tests of `PointInTimeRestoreTest` that need a gap now also restart the leader, which otherwise keeps the log. Their assertions are unchanged.
+
+**Second reading:** as strict. The former expected failure passes with its workload unchanged.
 
 ## Returning machines, and hung reads
 

@@ -21,3 +21,6 @@ keys still exist once the clocks agree again. `keyOutlivesTheFastestClockAndATim
 Serving in one case means a loss in the other.
 
 **Open.** `ClockErrorTest.timeIsCertainDespiteOneWrongClockWhileTwoMembersAreDown` is expected to fail, and shows what remains.
+
+**A second reading** confirmed that for wall clocks alone, but the members also have [steady clocks](../../docs/clocks.md#steps-of-the-wall-clocks). If those of all three live voters agree with each other and with two wall clocks, the third clock's own member contradicts it.
+With two wrong clocks instead, the correct member's steady clock would contradict both. So a step, or a skew that began while a majority was correct, can be served. Only three restarted members, or a drift of both clocks of a member, remain ambiguous. That was not built.

@@ -35,3 +35,6 @@ A file-by-file copy of a running member's volume now usually counts as corrupt i
 `LogTest` covers torn and outdated marks, and `VolumeCrashTest` power losses.
 `LogTest.aTornReplacementLeavesTheOldSuffixWhole` and `damageAnywhereInTheLastBatchIsATornTail` damage a batch after its append has returned, so they now also restore `newest-segment`, as a real tear leaves it.
 `ImageTest.aStagedLogThatLosesItsLastBatchIsCorruptWhenInstalled` deletes that file, to still reach the check that it tests.
+
+**A second reading** confirmed the limit for a mark that is rolled back, and refuted it for a deleted file, which is the case of the expected failure. Since 0.3.0 every log has `newest-segment` from its creation,
+so such a volume equals only one of an earlier release, which the group format in its identity excludes. With that file and the newest segment deleted on five members, a witness stopped the recovery. Without one, the group served without 88 of 600 writes. No check was built.

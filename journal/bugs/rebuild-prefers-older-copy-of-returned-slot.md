@@ -7,7 +7,7 @@
 **Cause.** `AcquiredSlots` [looks in other archives](rebuild-drops-slots-acquired-after-backup.md) only for slots that the group's own copy lacks.
 
 **Fix.** `FormerOwners` no longer counts a slot as the group's own if another archive owns it in a later epoch, or has acquired it in the move at which the group's archive ends. It is then fetched like any acquired slot, and `OfflineImport` first drops the older rows.
-Keeping the slot's epoch, which first seemed necessary, is not: no other group claims it in the ballot, and one that does has the better copy.
+The slot does not keep its epoch. That was assumed harmless, and [was not if two groups are rebuilt](joint-rebuild-keeps-older-copy.md).
 
 **Cost.** Every rebuild from a backup reads all groups' ownership files. [Unreadable ones](damaged-ownership-file-blocks-rebuild.md) are skipped in that comparison.
 

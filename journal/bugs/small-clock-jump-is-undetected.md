@@ -16,3 +16,6 @@
 Delaying the reply when the commit's own samples contradict the entry's time would cover a jump forward, but only once a majority of the followers has answered. That was not built.
 
 **Tests.** `ClockErrorTest.leaderDoesNotServeWithATimeInTheFuture`, and the mutant "a suspension goes unnoticed". `leaderDoesNotServeWithATimeInTheFutureIfBothClocksJump` is expected to fail.
+
+**A second reading** found no fault in the argument for requests that execute before the next samples. It shows a cost, not an impossibility.
+On real processes, jumps and suspensions of 100 ms shifted expiry times by at most 1 ms, instead of 99. A jump of both clocks still shifted them by 99 ms.

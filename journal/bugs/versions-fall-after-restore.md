@@ -19,3 +19,5 @@ An epoch from the clock does not work. Below 2^53, the clock could advance by at
 
 **What remains.** No margin covers every case: the backup directory has the same bytes however often the original was force-recovered without an archiver.
 `aRestoredGroupStartsAboveThreeEpochsThatNoBackupHasSeen` is expected to fail. The random offset in each range still makes equal versions improbable.
+
+**A second reading** confirmed both arguments, for a restore that reads only the backup directory.

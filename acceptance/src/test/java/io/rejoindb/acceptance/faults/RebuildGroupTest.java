@@ -247,6 +247,31 @@ class RebuildGroupTest {
         .doesNotContain("old:");
   }
 
+  @Test
+  void twoGroupsFromABackupKeepTheLaterCopyOfAReturnedSlot() throws Exception {
+    startCluster();
+    Path backups = clusters.createDirectory().resolve("backups");
+    String configOption = "--config=" + cluster.getConfig().getFile();
+    Cli.assertSucceeds("backup", configOption, "--directory=" + backups);
+    Cli.assertSucceeds("move-slots", configOption, "--slots=15495", "--to=0");
+    client.execute(Commands.increment(OTHER_GROUP_KEY, 1));
+    Cli.assertSucceeds("move-slots", configOption, "--slots=15495", "--to=1");
+    try (Cli archiver = Cli.start("archive", configOption, "--directory=" + backups)) {
+      archiver.waitForOutput("Group 0: current");
+      archiver.waitForOutput("Group 1: current");
+    }
+    Directories.deleteTree(backups.resolve("archive/group-1"));
+    Map<MemberName, Path> emptyVolumes = createEmptyVolumes();
+    for (MemberName name : LAYOUT.getMembers(new GroupId(1))) {
+      emptyVolumes.put(name, cluster.getVolumes().createEmptyVolume(name));
+    }
+    restartOn(emptyVolumes);
+
+    forceRecover(0, "--group=1", "--from-backup", backups);
+
+    assertThat(client.execute(Commands.increment(OTHER_GROUP_KEY, 1))).isEqualTo(3);
+  }
+
   private void callCommand(String... words) {
     client.execute(
         Command.write(Stream.of(words).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new)));

@@ -310,6 +310,18 @@ class PointInTimeRestoreTest {
     assertThat(result.exitCode()).as(result.toString()).isZero();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A leader keeps the log only for the sender of the last archive request",
+      withExceptions = AssertionError.class)
+  void aTimeIsRestoredIfAnotherArchiverKeptRunning() throws Exception {
+    var _ = startArchiver(clusters, cluster, clusters.createDirectory());
+
+    Cli.Result result = restorePrefix(exceedRetentionWithoutArchiver(false));
+
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+  }
+
   /** Returns a time between the archiver's kill and the writes, and restarts the archiver. */
   private Instant exceedRetentionWithoutArchiver(boolean restartsLeader) throws Exception {
     startArchiver();

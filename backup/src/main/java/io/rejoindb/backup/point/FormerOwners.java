@@ -67,6 +67,26 @@ public final class FormerOwners {
     return SlotSet.ofBits(slots);
   }
 
+  /**
+   * Returns the slots of {@code other} that the rebuild of {@code group} need not import. Those
+   * that an earlier rebuild has imported have no epoch, so a ballot would prefer the older rows at
+   * the end of the archive of {@code group}.
+   */
+  public SlotSet findPrevailingSlots(SlotOwnership other, GroupId group) throws IOException {
+    if (backup.manifest().findGroup(group).isEmpty()) {
+      return other.getOwnedSlots();
+    }
+    SlotOwnership ownership = readStates(group).getLast().ownership;
+    SlotSet storedSlots =
+        ownership.moves().stream()
+            .filter(SlotMove::hasCompleteRows)
+            .map(SlotMove::slots)
+            .reduce(ownership.getOwnedSlots(), SlotSet::union);
+    SlotSet importedSlots =
+        other.selectSlots(assignment -> assignment.epoch().equals(SlotEpoch.NONE));
+    return other.getOwnedSlots().subtract(importedSlots.intersect(storedSlots));
+  }
+
   /** Returns, by slot, the highest epoch in which a group other than {@code group} owned it. */
   private @Nullable SlotEpoch[] findOtherOwnersEpochs(GroupId group) {
     @Nullable SlotEpoch[] epochs = new SlotEpoch[ClusterLayout.SLOT_COUNT];

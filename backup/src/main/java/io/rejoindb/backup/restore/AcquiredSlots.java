@@ -72,7 +72,9 @@ public record AcquiredSlots(
     }
   }
 
-  /** Returns the slots that a group will report in the ballot, or nothing if they are unknown. */
+  /**
+   * Returns the slots whose rows a group will supply in the ballot, or nothing if they are unknown.
+   */
   private Optional<SlotSet> findClaimedSlots(GroupView view, FormerOwners owners)
       throws IOException {
     boolean needsRebuild =
@@ -82,9 +84,10 @@ public record AcquiredSlots(
                     .allMatch(responder ->
                         responder.core().membership() == null
                             || responder.report().kind() == MemberKind.WITNESS));
-    Optional<SlotSet> ownedSlots = view.findCurrentOwnership().map(SlotOwnership::getOwnedSlots);
-    return ownedSlots.isEmpty() && needsRebuild
-        ? Optional.of(owners.readLastSlots(view.group()))
-        : ownedSlots;
+    Optional<SlotOwnership> ownership = view.findCurrentOwnership();
+    if (ownership.isPresent()) {
+      return Optional.of(owners.findPrevailingSlots(ownership.get(), group));
+    }
+    return needsRebuild ? Optional.of(owners.readLastSlots(view.group())) : Optional.empty();
   }
 }

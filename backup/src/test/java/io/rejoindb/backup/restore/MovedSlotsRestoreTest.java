@@ -17,6 +17,7 @@ import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.GroupList;
 import io.rejoindb.config.Ports;
 import io.rejoindb.config.SlotEpoch;
+import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.model.LogIndex;
@@ -150,6 +151,20 @@ class MovedSlotsRestoreTest {
     assertThat(owners.findCopies(MOVED_SLOTS.subtract(owners.readLastSlots(group))))
         .extracting(FormerOwners.Copy::group)
         .containsExactly(new GroupId(2));
+  }
+
+  @Test
+  void aSlotThatAnEarlierRebuildImportedDoesNotPrevailOverAnOlderCopy() throws IOException {
+    GroupId olderOwner = new GroupId(0);
+    FormerOwners owners =
+        new FormerOwners(cluster.getPoints().selectGroupEnd(olderOwner), Set.of());
+    SlotOwnership empty = cluster.getGroup(2).getOwnership();
+    SlotOwnership imported = empty.assignSlots(MOVED_SLOTS, SlotEpoch.NONE, null);
+    SlotOwnership acquired = empty.assignSlots(MOVED_SLOTS, SlotEpoch.fromLong(1), null);
+
+    assertThat(owners.findPrevailingSlots(imported, olderOwner)).isEqualTo(SlotSet.EMPTY);
+    assertThat(owners.findPrevailingSlots(imported, new GroupId(1))).isEqualTo(MOVED_SLOTS);
+    assertThat(owners.findPrevailingSlots(acquired, olderOwner)).isEqualTo(MOVED_SLOTS);
   }
 
   @Test
