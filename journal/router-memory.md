@@ -27,6 +27,7 @@ None of the rejected options was built.
 ## Costs
 
 A reply that does not fit is read and sent twice. A read can wait for about 10 s while stalled clients hold the pool, until they are closed; it used to fail.
+That is open: only closing them sooner would free their memory, since a reply that has begun cannot be dropped. `GatewayProcessTest.largeReadDoesNotWaitForClientsThatDoNotRead` is expected to fail.
 
 The gateway's CPU time on the JVM, with one thread and one client, in three alternating runs. The machine was contended, with a load average above 100, so these show no regression and little more.
 

@@ -17,4 +17,9 @@ The deadline is on the client's monotonic clock. The leader takes the lowest off
 
 **Cost.** A call that has been queued for three quarters of its timeout is refused, although it might have succeeded. A busy connection sends about two more requests a second, and one whose calls alternate between timeouts one for each call. A request can start late by the shortest transit time.
 
+**Measured** with 32 clients at 45,000 calls/s and an outage of 12 s, on the JVM, with all processes on four contended cores. Of the writes that began over 10 s after the recovery, 46,580 of 337,500 timed out before, in one run. Afterwards fewer than 1% did, in two runs.
+
+**What remains.** In those runs, up to 45% of the writes of the first seconds after the recovery still timed out, and all writes succeeded again only after 15 to 22 s. The restarted leader left connections silent for over 5 s, so the clients reconnected, and many refusals became unknown outcomes.
+Giving a call a new token after each refusal, so that the leader need not look up reordered ones, showed no gain in one run, and was removed. A keepalive for every busy connection was not tried: it would also keep one whose oldest request hangs on a disk. This has no test, since it needs a starved leader.
+
 **Tests.** `StartDeadlineTest`, `LoadShedderTest.backlogOfAnOutageIsShedOnceItFailsACall` and `boundsTheDelayOfWritesAtALeaderThatWasAlreadyOverloaded`, and `PromiseConflictsTest.largeWritesAreRefusedInAnOverloadBeforeTheirTimeout`.

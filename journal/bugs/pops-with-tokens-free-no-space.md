@@ -16,5 +16,15 @@ Earlier releases read these rows, so the format is unchanged.
 
 **Cost.** Two more rows for each such write. The reply still passes through the log. It stays for the whole window if it has the application's own token, if the leader changes within those 200 ms, or if the router or leader runs 0.3.0.
 
+Through a gateway with one thread, on the JVM, with one client and pipelines of 50 to 200 commands, in three alternating runs on four contended cores. The new build also has the other changes to routers, and unrelated fixes.
+
+| Request | Leader's CPU time before, µs | After | Gateway's before | After | Token bytes before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| `SET` of 100 bytes and `GET` | 21, 20, 22 | 18, 19, 21 | 8.0, 7.1, 7.6 | 7.1, 7.2, 7.7 | 10 | 10 |
+| `GETSET` of 1 KB | 58, 53, 52 | 59, 57, 66 | 12, 15, 13 | 17, 15, 15 | 1,029 to 2,055 | 62 to 138 |
+| `GETSET` of 15 KB | 360, 287, 340 | 293, 297, 323 | 183, 183, 140 | 90, 93, 77 | 29,810 | 137 |
+
+The metric of token bytes lags, so most of those figures include the warm-up, and are twice the true ones. The gateway's gain at 15 KB is unexplained.
+
 **Tests.** `SpaceShortageTest.forgottenReplyIsDroppedButItsPopDoesNotRunAgain`, `TokenTableTest.forgottenRepliesLeaveRoomForNewTokensAndALaterLeaderKnowsTheirTokens`, `RejoinClientTest.largeReplyOfAWriteIsAcknowledged`, and a mutant in `GatewayMutationTest`.
 They replace an expected failure that counted the bytes of the log, which no acknowledgement can lower.

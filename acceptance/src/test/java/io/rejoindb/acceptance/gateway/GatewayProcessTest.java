@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -243,6 +244,29 @@ class GatewayProcessTest {
     }
 
     assertThat(client.call("PING")).isEqualTo("PONG");
+  }
+
+  /** One event loop starts the requests in order, so the last one finds the pool taken. */
+  @Test
+  @ExpectedToFail(
+      value = "Clients that do not read keep their reply memory until they are closed after 10 s",
+      withExceptions = AssertionError.class)
+  void largeReadDoesNotWaitForClientsThatDoNotRead() throws Exception {
+    ServerProcess gateway =
+        startCluster(1, createSmallGatewayLauncher()).startGateway("--threads=1", "--timeout=1m");
+    TextConnection client = connect(gateway);
+    client.call("SET a " + "x".repeat(8 << 20));
+    for (int count = 0; count < 80; count++) {
+      TextConnection stalledClient = connect(gateway);
+      stalledClient.call("PING");
+      stalledClient.send("GET a");
+    }
+    client.call("EXISTS a");
+
+    FutureTask<String> read = new FutureTask<>(() -> client.call("GET a"));
+    Thread.ofPlatform().start(read);
+
+    assertThat(read).succeedsWithin(Duration.ofSeconds(3));
   }
 
   private static void sendAndClose(ServerProcess gateway, List<String> commands) throws Exception {
