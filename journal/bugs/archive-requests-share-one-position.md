@@ -7,7 +7,9 @@ Conversely, one `backup` from a machine whose clock was 30 s behind made the lea
 
 **Cause.** `LogServer` has one position, which every successful request replaces. `ClusterBackup.correctTime` sends such a request only to learn the group's time.
 
-**Open.** Nothing was built. A request must name its archive, or none, and a position must end once the log has passed it.
+**Fixed for `backup`.** Only a request with an entry's mark counts, and `backup` sends none. The same run then left 65 MB.
+
+**Open for two archivers.** A request must name its archive, and a position must end once the log has passed it.
 A position for each connection would not do: an archiver that restarts could not release that of its predecessor.
 
-**Test.** `PointInTimeRestoreTest.aTimeIsRestoredIfAnotherArchiverKeptRunning` is expected to fail. The case of `backup` has no test.
+**Test.** `PointInTimeRestoreTest.aTimeIsRestoredIfAnotherArchiverKeptRunning` is expected to fail. The case of `backup` was checked only on real processes.

@@ -80,7 +80,8 @@ public final class LogServer implements ArchiveResponder.Host {
     CompletableFuture<ArchiveReply> pendingReply = new CompletableFuture<>();
     ArchiveResponder.computeReply(this, request, maxBytes, pendingReply::complete);
     ArchiveReply reply = pendingReply.join();
-    if (session != null && reply.failure() == null) {
+    // A backup asks only for the time, and sends no mark.
+    if (session != null && reply.failure() == null && request.mark().isPresent()) {
       archivePosition = new ArchivePosition(session, request.after().index().next());
     }
     return reply;

@@ -130,6 +130,9 @@ class CoreDriverTest {
   /** Returns an implementation of {@code type} whose methods do nothing. */
   private static <T> T createIdlePort(Class<T> type) {
     return type.cast(
-        Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> null));
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> method.getReturnType() == int.class ? Integer.valueOf(0) : null));
   }
 }
