@@ -24,6 +24,7 @@ that all members vote again, that the load's history is linearizable, and that `
 | Build | Result, on the JVM and three cores of a contended VM |
 | --- | --- |
 | Unchanged | 14 power losses passed in 65 s. |
+| Unchanged, but the native executable | Six runs of 14 passed in 27 to 33 s each, and one of 140. |
 | `LocalFile.syncWith` without its `fdatasync`, so that batches are written directly but never flushed | Failed at the first loss: "the batch is damaged, and another follows". |
 
 A second case checks the disk itself: of 256 unflushed direct writes, some survive, some are lost and some are torn.

@@ -48,3 +48,5 @@ Earlier loads had 16 to 1,000 [needless elections](../needless-elections.md). `b
 Nine of the 11 were handovers by the leader, whose reasons were not examined. The other two came within 0.4 s of their groups' first elections. No leader lost its quorum, despite 35 stalls of a process beyond the election timeout.
 
 **Open.** The spin and the elections were not reproduced. The full-size load was not repeated. Without a known trigger, no test fails deterministically.
+
+`WitnessTest` and `ClockSkewTest` are each reported to have failed once, without a log. Seven runs of both, on three cores shared with other tests, passed: six with the native executable and one on the JVM.

@@ -9,4 +9,4 @@ A member that missed the first counted as unreachable, and one that missed the s
 
 **Cost.** With a hung or cut-off member, each group takes up to four more status timeouts.
 
-**Test.** `StateVerifierTest.oneLateStatusDiscardsNoDigest`.
+**Test.** `StateVerifierTest.oneLateStatusDiscardsNoDigest`. With the fix, `VerifyFilesTest` passed six further runs on three contended cores, which is too few to show that this was the cause.
