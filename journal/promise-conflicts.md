@@ -57,3 +57,4 @@ A complete design would have to fail such reads, open a link to any later leader
 two members on exchanged volumes and a third acknowledged it, all crashed, the two got their own volumes back, and the third was rolled back. The group served the older value, because the write was only in the subdirectories.
 Without the exchange it kept the write. A complete design would have to offer every directory of every volume to each recovery. That was not built, and still breaks the promise that such a volume stays byte-identical.
 `ServerProcessTest.rejoinsOnAnotherMembersVolumeWhileItsGroupHasALeader` passed with the prototype, and is expected to fail.
+A process could instead set the volume's data aside once its owner votes on another volume. That keeps every copy, but also changes a refused volume, and two members on each other's volumes would still wait for each other. It was not built.

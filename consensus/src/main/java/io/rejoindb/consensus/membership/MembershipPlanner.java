@@ -100,8 +100,7 @@ public final class MembershipPlanner {
           .map(Seat::name)
           .forEach(skippedMembers::add);
     }
-    this.removalDelayTimer =
-        timers.startTimer(REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval());
+    this.removalDelayTimer = timers.startTimer(getRemovalDelay());
   }
 
   /**
@@ -233,9 +232,19 @@ public final class MembershipPlanner {
     } else if (isDeclaredLost) {
       demoteSeat(change, seat, 0, "declared lost");
     } else if (!seat.isWitness()
-        && (seat.vacant() || (peers.isGone(seat) && !removalDelayTimer.isRunning()))) {
+        && (seat.vacant()
+            || (peers.isGone(seat)
+                && !removalDelayTimer.isRunning()
+                && silentTime >= getRemovalDelay()))) {
       demoteSeat(change, seat, 1, "its process is gone");
     }
+  }
+
+  /**
+   * The whole group may be stopping, and its recovery may need the vote of each matching volume.
+   */
+  private long getRemovalDelay() {
+    return REMOVAL_DELAY_HEARTBEAT_COUNT * timing.heartbeatInterval();
   }
 
   /** Unlike an absent member, a suspended one can replace a voter that fails before it returns. */

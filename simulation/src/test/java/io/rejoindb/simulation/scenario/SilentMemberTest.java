@@ -8,6 +8,7 @@ import io.rejoindb.consensus.model.MembershipEntry;
 import io.rejoindb.consensus.model.Timing;
 import io.rejoindb.consensus.status.ReplicaEvent;
 import io.rejoindb.simulation.control.Group;
+import io.rejoindb.simulation.host.ExitCause;
 import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
@@ -108,6 +109,32 @@ class SilentMemberTest {
     script.setDisksHung("E", true);
 
     script.requireEvent(ReplicaEvent.Kind.STORAGE_STALLED);
+  }
+
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(longs = {10, 250})
+  void groupRecoversOnSwappedVolumesIfOneMemberWasKilledFirst(long intervalMillis) {
+    assertThat(writeAfterSwap(intervalMillis * SECOND / 1000)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A donated volume cannot store the membership that would promote E",
+      withExceptions = AssertionError.class)
+  void groupRecoversOnSwappedVolumesIfOneMemberWasAbsent() {
+    assertThat(writeAfterSwap(2 * SECOND)).isTrue();
+  }
+
+  /** Kills E and, after {@code interval}, all others. C and D restart on each other's volumes. */
+  private boolean writeAfterSwap(long interval) {
+    Script script = createGroup(5);
+    environment.loop().runFor(SECOND);
+    script.listProcesses("E").getFirst().crash(ExitCause.KILLED);
+    environment.loop().runFor(interval);
+    script.cutPower("ABCDW");
+    script.startSwapped(script.getVolumes("CD"));
+    script.restart("ABEW");
+    return script.tryWrite();
   }
 
   /** Stops a follower and, after {@code interval}, the witness, and restarts both. */
