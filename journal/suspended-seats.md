@@ -62,6 +62,6 @@ The first rule counted only data voters, and needed over half of them. An indepe
 ## Second reading
 
 An independent reader found no run within the fault bound that loses a write or gives two leaders, on paper or in recorded histories of real processes.
-Two runs in which 0.3.0 served now waited, and are fixed: [a failed Prepare](bugs/failed-prepare-spends-witness.md), and [a suspended member on an empty volume](bugs/empty-suspended-member-blocks-recovery.md). That reader wrote both fixes.
+Two runs in which 0.3.0 served now waited, and are fixed: [a failed Prepare](bugs/failed-prepare-spends-witness.md), and [a suspended member on an empty volume](bugs/empty-suspended-member-blocks-recovery.md). That reader wrote both fixes. A further reader compared them with their arguments, on paper only, and found no fault.
 
 The argument needs one reading of the fault bound: a suspended member whose seat a leader or a recovery has given to an empty volume counts as damaged if its earlier process or volume takes part again.
