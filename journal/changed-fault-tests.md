@@ -785,6 +785,9 @@ The 400 ms stay. The check starts once the group accepts a time to live. During 
 - `OutdatedGroupChangesTest.memberWithTheCurrentFileJoinsNoRecoveryWithoutObservers` requires the wait and then the refusal, instead of a minute without a leader. It and the other former expected failures here wait for the usual timeout.
 - `SlotMapConfirmerTest.confirmsWhileTheSuccessorOfARemovedGroupHasNoLeader` also gives the leader's gossip its ownership, as a server does.
 
+A second reader found `SiteTest`, `GossipTest` and `SlotMapConfirmerTest` as strict as before: three announcements a second for five replicas are six in 10 s, the poll asserts the same watermark, and the last has a further assertion.
+The wait and the refusal in `OutdatedGroupChangesTest` are stricter than a minute without a leader, but its check for `PROVEN` omitted the member with the file, and now has it. Its recovery may take the usual timeout instead of 10 s, which no promise bounds.
+
 ## The flag of a stepped clock
 
 The mutants of `ClockMutationTest` that use a scenario also omit that flag, as a peer of release 0.3.0 does. It would otherwise hide three of them.

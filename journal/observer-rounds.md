@@ -38,10 +38,18 @@ A recovery must hear of some position beyond its log, if any sync beyond that lo
 2. **Additions** change no observer of a group that has three. One with fewer syncs at all of them, and every recovery hears a senior one.
 3. **The coordinator knows of a removal, and the sync preceded it.** The removal's ballot locks the group, so every sync from then on needs all observers. A leader takes the removal from its log, so the sync of the assignment reaches each group that replaces the removed one, if its file has that group.
    If the coordinator's store has the removal, its log has all earlier syncs. If only its file has it, `remove-group` has written that after this sync, whose position exceeds the earlier ones. A leader of release 0.3.0 synced at the earlier observers instead, but then the entry of format 7 follows the removal.
-4. **The sync followed a removal that the coordinator does not know.** The sync of the lock has reached all of the coordinator's observers. Later syncs reach all that remain, and two of three include one of those, unless two removed groups still run.
+4. **The sync followed a removal that the coordinator does not know.** The sync of the lock has reached all of the coordinator's observers. Later syncs reach all that remain. A read quorum includes one of those unless it consists of removed groups that still run, and a single senior group can be one.
+   That [let a rolled-back group serve](bugs/removed-observer-lets-rollback-serve.md). A removal now flushes the store, which leaves volumes that were copied during its ballot.
 
 So the argument assumes that only `remove-group` removes a group from the file. `ObserversTest` enumerates the quorums of cases 1, 2 and 4, for every sequence of three changes from two to six groups.
 Storing seniority in the log or the file was rejected: the coordinator's store may lack it, and the leader's file too.
+
+A second reading found that gap in case 4, which `ObserversTest` excludes, and two further assumptions. Neither was reproduced, and the periodic reports close both within a second at every observer that runs.
+
+- Case 1: a machine that is restored with its executable runs release 0.3.0 on a volume of format 6, and may read from the one group that a later sync has omitted. That group must have been down since the copy.
+- Case 3: `remove-group` runs no ballot for a group whose addition is incomplete. No slot has moved to or from its batch by then, but a cluster that grows from one group may have synced a replacement there.
+
+On real processes, a move ended without one of three observer groups, and its rolled-back source then waited or refused beside each of four sets of observers.
 
 ## What observers cannot prevent
 
@@ -50,7 +58,7 @@ Two limits lie beyond the fault bound: a write whose holders are all rolled back
 | Attempt | Result |
 | --- | --- |
 | The members of an observer group save in turn | **Kept.** Each still saves every 5 s. On a virtual clock, with all processes started together, the first of five has a position on disk within 2 s, where it took up to 5. |
-| A recovery waits while observers hear a leader | **Kept.** It [refuses copies](bugs/copies-of-a-group-serve.md) unless the originals are cut off from the observers too. |
+| A recovery waits while observers hear a leader | **Kept.** It [refuses copies](bugs/copies-of-a-group-serve.md) only while the originals have a leader that reaches its neighbors. |
 | Every observer saves each second | Not built. Five times the syncs, 4,000 a second at 2,000 replicas, for one second less. |
 | A sync before each acknowledgement | [Built in the simulator](bugs/detached-intact-volume.md). It closes the first limit, and a group that reaches no observer acknowledges nothing. |
 | The same with a timeout | Not built. It adds a round trip and a file replacement on other groups' disks to every write, and leaves the limit wherever the timeout passes. |
@@ -64,6 +72,8 @@ No rule closes either limit and keeps groups independent. Suppose that a group w
 
 The copies and the observers have the same bytes and receive the same messages in runs 2 and 3, so the copies recover without the write. The originals cannot tell 3 from 1, so they serve on. A witness is copied with the others.
 One of the assumptions has to go. Without the first, the outage of one group stops the other in a cluster of two. Without the second, every power cut needs an operator.
+
+A second reading found no fault in this proof. It did refute that only a partition lets copies through: so does an election of the originals.
 
 ## Addresses and timeouts
 

@@ -46,5 +46,9 @@ A snapshot [no longer replaces](snapshot-replaces-committed-entries.md) the data
 The rest is among the [limits](../../docs/guarantees.md#limits). See [outside evidence](../outside-evidence.md).
 
 **Observers that hear a leader.** Copies of an idle group passed the watermarks. A serving leader now tells its three neighbors so each second, and a recovery waits while one of them has heard that within 2.5 s on an open connection.
-The leader waits for nothing, so no group's outage stops another. A crash closes the connection, and a leader that stops serving says so at once. Only a leader that falls silent delays a recovery, by up to 2.5 s.
+The leader waits for nothing, so no group's outage stops another. A crash closes the connection, and a leader that stops serving says so at once. Only a leader that falls silent delays a recovery, by 2.5 s and the wait for the next request.
 It costs 0.6 messages a second for each replica, in peer protocol 5. The mutant is `OBSERVERS_IGNORE_SERVING_LEADER`. What remains has [no fix that keeps groups independent](../observer-rounds.md#what-observers-cannot-prevent).
+
+**On real processes**, in an independent test with two and four groups, the copies waited for 12 s in each of ten runs; those of release 0.3.0 served. The originals' leader was then killed in eight of them.
+In three, the originals stopped soon afterwards. The logs of one were read: the copies had recovered during the election, and both sides had stopped as diverged within 4 s. A planned stop of the leader, run once, let none through.
+A recovery beside a paused leader took 1.7 to 4.5 s in 21 runs, where it had taken under 0.5 s. Restarts of a group or of all groups were no slower.

@@ -8,6 +8,8 @@
 
 **Fix.** From group format 7 on, two observer groups suffice if one of them is from the group's first draw. The sync that ends the removal's ballot has reached it. [The argument](../observer-rounds.md#quorums) needs no stored seniority.
 
-**Cost.** None. If both other observers were added after the group, it still needs the senior one: a leader with an outdated file would sync without them.
+**Cost.** None.
 
-**Tests.** `ObserverOutageTest.recoveryGoesOnWithoutTheLastInitialObserver` and `ObserversTest.readQuorumsIntersectWriteQuorumsAfterAnyChanges`.
+**Open.** If both other observers were added after the group, it still needs the senior one: a leader with an outdated file would sync without them. On real processes, three groups grew to five and lost group 1; group 0 then waited for group 2.
+
+**Tests.** `ObserverOutageTest.recoveryGoesOnWithoutTheLastInitialObserver` and `ObserversTest.readQuorumsIntersectWriteQuorumsAfterAnyChanges`. `ObserverOutageTest.recoveryGoesOnWithoutTheLastInitialObserverBesideAddedOnes` is expected to fail.

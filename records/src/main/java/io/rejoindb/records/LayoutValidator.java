@@ -4,6 +4,7 @@ import io.rejoindb.config.ConfigException;
 import io.rejoindb.config.GroupSettings;
 import io.rejoindb.config.SlotOwnership;
 import io.rejoindb.config.SlotRange;
+import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.records.row.RowKeys;
 import io.rejoindb.resp.HashSlots;
 import io.rejoindb.store.RowCursor;
@@ -32,6 +33,8 @@ final class LayoutValidator {
   /** Whether the store was empty when it opened, so that all its keys arrive through the log. */
   private boolean validatesEachBatch;
 
+  private boolean hasNewRemoval;
+
   LayoutValidator(GroupSettings configured) {
     this.configured = configured;
     ownership = SlotOwnership.createInitial(configured.ownedSlots());
@@ -43,6 +46,11 @@ final class LayoutValidator {
 
   void addOwnershipListener(Consumer<SlotOwnership> listener) {
     ownershipListeners.add(listener);
+  }
+
+  /** Returns whether the last group update that was validated has removed a group. */
+  boolean hasNewRemoval() {
+    return hasNewRemoval;
   }
 
   @Nullable GroupSettings findReplicatedSettings() {
@@ -71,7 +79,9 @@ final class LayoutValidator {
     if (isGroupStateNew) {
       validatesEachBatch =
           stored == null && findSlotWithKey(rows, 0, HashSlots.SLOT_COUNT).isEmpty();
+      List<GroupId> removedGroups = ownership.ballotState().groups().removedGroups();
       ownership = OwnershipRows.readOwnership(rows, configured.ownedSlots());
+      hasNewRemoval = !removedGroups.equals(ownership.ballotState().groups().removedGroups());
       ownershipListeners.forEach(listener -> listener.accept(ownership));
     }
   }

@@ -308,6 +308,12 @@ public final class RecordService {
       }
     }
 
+    /** A coordinator whose store lacks a removal may count the removed group as an observer. */
+    @Override
+    public boolean needsFlushAfterGroupUpdate() {
+      return layoutValidator != null && layoutValidator.hasNewRemoval();
+    }
+
     @Override
     public void onOpened(RocksStateStore opened) {
       requests.getMessageLog().startAt(opened.getAppliedIndex().value(), opened.getLatestRows());

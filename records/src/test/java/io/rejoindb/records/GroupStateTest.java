@@ -3,9 +3,12 @@ package io.rejoindb.records;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.config.BallotState;
 import io.rejoindb.config.ClusterLayout;
 import io.rejoindb.config.ConfigException;
+import io.rejoindb.config.GroupList;
 import io.rejoindb.config.GroupSettings;
+import io.rejoindb.config.SlotSet;
 import io.rejoindb.consensus.model.GroupFormat;
 import io.rejoindb.consensus.model.GroupId;
 import io.rejoindb.consensus.port.ProposalCallback;
@@ -100,6 +103,28 @@ class GroupStateTest {
     }
     openReplica("leader", 1).close();
     assertThatThrownBy(() -> openReplica("leader", 2)).hasMessageContaining("a key in slot 15495");
+  }
+
+  /** A recovery takes its observers from the store, before it applies the log. */
+  @Test
+  void removalOfAGroupFlushesTheStore() throws IOException {
+    MemoryGroup group = new MemoryGroup(GroupFormat.LATEST);
+    try (TestReplica follower = openReplica("follower", 1)) {
+      // The second list is in no entry that changes the format, which flushes too.
+      for (GroupList groups :
+          List.of(
+              new GroupList(3, List.of(new GroupId(1))),
+              new GroupList(3, List.of(new GroupId(1), new GroupId(2))))) {
+        group.keyspace.setOwnership(
+            group.keyspace.getOwnership().withBallotState(BallotState.NONE.withAssignment(groups)),
+            SlotSet.EMPTY);
+        group.commitEntry();
+
+        follower.appendEntries(group.log.subList(follower.getLog().size(), group.log.size()));
+
+        TestReplica.waitUntil(() -> follower.getFlushedIndex().value() == group.log.size());
+      }
+    }
   }
 
   private void assertCatchUpFails(TestReplica leader, int groupCount, String expectedMessage)

@@ -15,7 +15,6 @@ import io.rejoindb.storage.state.StateStore;
 import io.rejoindb.store.rocks.DigestStatus;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,10 +33,10 @@ class StoreTest extends ServingFixture {
     client.call("GET a");
     assertThat(leader.store.getFlushedIndex()).isEqualTo(LogIndex.ZERO);
     leader.store.requestFlush();
-    TestReplica.waitUntil(() -> getFlushedIndex().value() == 1);
+    TestReplica.waitUntil(() -> leader.getFlushedIndex().value() == 1);
     client.call("SET a 2");
     client.call("GET a");
-    assertThat(getFlushedIndex().value()).isEqualTo(1);
+    assertThat(leader.getFlushedIndex().value()).isEqualTo(1);
   }
 
   @Test
@@ -176,14 +175,6 @@ class StoreTest extends ServingFixture {
     TestReplica.waitUntil(
         () -> !(replica.service.findDigest(marker) instanceof DigestStatus.Pending));
     return replica.service.findDigest(marker);
-  }
-
-  private LogIndex getFlushedIndex() {
-    try {
-      return leader.store.getFlushedIndex();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   private Path findFile(String suffix) throws IOException {

@@ -27,6 +27,7 @@ import io.rejoindb.store.rocks.MemoryPlan;
 import io.rejoindb.store.rocks.RocksStateStore;
 import io.rejoindb.store.rocks.RowSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -180,6 +181,14 @@ final class TestReplica implements ServingPort, AutoCloseable {
 
   synchronized void startNewHistory() {
     history = history.createSuccessor(new HistoryId(UUID.randomUUID()));
+  }
+
+  LogIndex getFlushedIndex() {
+    try {
+      return store.getFlushedIndex();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   synchronized List<DataEntry> getLog() {

@@ -41,6 +41,8 @@ class ObserverOutageTest {
   private static final Duration TIMEOUT = Duration.ofMillis(900);
   private static final Watermark WATERMARK =
       new Watermark(GossipCluster.HISTORY_ID, 1, new LogPosition(new Term(2), new LogIndex(10)));
+  private static final Watermark LATER_WATERMARK =
+      new Watermark(GossipCluster.HISTORY_ID, 1, new LogPosition(new Term(2), new LogIndex(11)));
 
   private final List<LocalDisk> disks = new ArrayList<>();
   @TempDir Path directory;
@@ -60,6 +62,39 @@ class ObserverOutageTest {
     stopGroup(observers.get(2));
 
     assertThat(fetchWatermarks().awaitedObservers()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A leader whose layout lacks the added observers syncs at the initial one alone",
+      withExceptions = AssertionError.class)
+  void recoveryGoesOnWithoutTheLastInitialObserverBesideAddedOnes() throws IOException {
+    startCluster(createLayout(3).withAddedGroups(2).withoutGroup(new GroupId(1)));
+    stopGroup(new GroupId(2));
+
+    assertThat(fetchWatermarks().awaitedObservers()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator whose store and layout lack a removal counts the removed group",
+      withExceptions = AssertionError.class)
+  void recoveryFromBeforeARemovalHearsOfALaterSync() throws IOException {
+    ClusterLayout layout = createLayout(2).withAddedGroups(1);
+    startCluster(layout);
+    applyBallot(GroupList.ofLayout(layout.withoutGroup(new GroupId(1))));
+    ManualNetwork.Replica coordinator = replicas.get(1); // It has applied no ballot.
+    coordinator.partitionId = 2;
+    GossipAgent leader = replicas.getFirst().agent;
+    runRound(onFinished -> leader.syncWatermark(LATER_WATERMARK, TIMEOUT, onFinished));
+    stopGroup(new GroupId(2));
+    coordinator.partitionId = 0;
+
+    Answers answers =
+        runRound(onFinished -> coordinator.agent.fetchFromQuorum(TIMEOUT, onFinished));
+
+    assertThat(answers)
+        .matches(result -> !result.hasQuorum() || result.watermarks().contains(LATER_WATERMARK));
   }
 
   @Test
@@ -169,17 +204,15 @@ class ObserverOutageTest {
   void someObserverSavesAPositionWithinTwoSeconds(int delaySeconds) throws IOException {
     startCluster(new ClusterLayout("orders", 2, 5, 0));
     network.advanceTime(Duration.ofSeconds(delaySeconds));
-    Watermark later =
-        new Watermark(WATERMARK.historyId(), 1, new LogPosition(new Term(2), new LogIndex(11)));
     replicas
         .subList(0, 5)
-        .forEach(member -> member.status = new OwnStatus(later, new Term(2), List.of()));
+        .forEach(member -> member.status = new OwnStatus(LATER_WATERMARK, new Term(2), List.of()));
 
     network.advanceTime(Duration.ofSeconds(2));
 
     assertThat(disks)
-        .anyMatch(
-            disk -> new WatermarkFile(disk, 2).read().contains(new GroupWatermark(GROUP, later)));
+        .anyMatch(disk ->
+            new WatermarkFile(disk, 2).read().contains(new GroupWatermark(GROUP, LATER_WATERMARK)));
   }
 
   private static OwnStatus createLeaderStatus(ManualNetwork.Replica leader) {

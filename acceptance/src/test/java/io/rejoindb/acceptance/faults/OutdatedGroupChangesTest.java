@@ -174,6 +174,7 @@ class OutdatedGroupChangesTest {
                     obstacle != null && obstacle.kind() == RecoveryObstacle.Kind.BEHIND_WATERMARK));
     assertThat(FIRST_MEMBERS.subList(0, 2))
         .noneMatch(name -> outdated.getProcess(name).hasLoggedEvent("PROVEN"));
+    assertThat(cluster.getProcess(FIRST_MEMBERS.getLast()).hasLoggedEvent("PROVEN")).isFalse();
   }
 
   @Test

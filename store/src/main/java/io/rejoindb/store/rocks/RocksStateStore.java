@@ -186,6 +186,9 @@ public final class RocksStateStore implements StateStore, RowStore {
       requestFlush();
     }
     validateRows(isGroupUpdated);
+    if (isGroupUpdated && listener.needsFlushAfterGroupUpdate()) {
+      requestFlush();
+    }
     listener.onEntriesWritten(entries);
     appliedRow = nextRow;
     listener.onApplied();

@@ -16,6 +16,11 @@ public interface StoreListener {
    */
   default void validateRows(RowReader rows, boolean isGroupStateNew) {}
 
+  /** Returns whether the next start should find the rows of the last {@link #validateRows}. */
+  default boolean needsFlushAfterGroupUpdate() {
+    return false;
+  }
+
   void onOpened(RocksStateStore store);
 
   /** The store has applied {@code entries}, and is about to advance its applied index. */
