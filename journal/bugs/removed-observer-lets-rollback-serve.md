@@ -12,7 +12,8 @@ Release 0.3.0 needs the leader's file to have the removal, and the coordinator's
 
 **Cost.** One flush on each replica for each removed group.
 
-**Open.** Volumes from between the ballot's lock and the end of that flush have every position that the removed group knows, and lack the removal. An interrupted `remove-group` lengthens that time, and so does a flush that is running already, since the request is then dropped.
+**Open.** Volumes from between the assignment and the end of that flush have every position that the removed group knows, and lack the removal. If a flush is running already, the request is dropped, and that time lasts until the next one.
+This remainder was not reproduced on real processes. Copies from just before the assignment were refused there, since the removed group had heard of a later position.
 The removed group could stop answering once its log has the removal. That was rejected: after an interrupted ballot and a power cut, the other group would not recover, and the ballot cannot end without it.
 
 **Tests.** `GroupStateTest.removalOfAGroupFlushesTheStore`. `ObserverOutageTest.recoveryFromBeforeARemovalHearsOfALaterSync` is expected to fail.
