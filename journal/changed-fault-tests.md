@@ -749,6 +749,7 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 `redisPyGetsATransientErrorOnlyForACallWithoutAnEffect` replaces it. It connects as the workers do, and also requires the plain error behind an applied write.
 ## The controller and the restart job
 
+- `ControllerRulesTest.massFailurePausesReplacementsAndRestartsTheDelay` gives its machine without members a detached volume, as a replacement leaves it. One that has never had a volume now counts, which `ControllerRoundTest` checks. The assertions are unchanged.
 - The mutant "a status precedes the death of a spare" removes both conditions for retiring a spare, because each alone now passes its scenario.
 - The script that showed [two stops together](bugs/roll-skips-pending-restart.md) has its own imitation of the earlier hook. `RestartJobTest` replaces it, and runs the generated one.
 

@@ -101,11 +101,14 @@ class ControllerRulesTest implements Site {
 
   @Test
   void massFailurePausesReplacementsAndRestartsTheDelay() {
+    MemberName replacedName = new MemberName("orders-0-99");
+    model.assignName(replacedName, "m19");
+    assertThat(model.tryRetire(replacedName, null)).isTrue();
     List.of(1, 2, 5, 19).forEach(index -> killMachine(index, MachineState.DOWN));
     runRoundAfter(Duration.ZERO);
 
     assertThat(runRoundAfter(DELAY)).isEmpty();
-    // A machine without a member, such as one whose members were replaced, does not count.
+    // A machine whose members were replaced does not count.
     assertThat(decisions).last().asString().contains("3 of 20 machines are down");
 
     model.setState(MACHINES.get(5), MachineState.UP);
