@@ -24,7 +24,7 @@ public final class Directories {
   public static void deleteTree(Path directory) throws IOException {
     if (Files.exists(directory)) {
       for (Path path : listTree(directory).reversed()) {
-        Files.delete(path);
+        Files.deleteIfExists(path);
       }
     }
   }
