@@ -747,6 +747,10 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 
 `GatewayProcessTest.blockedWorkerGetsNoFatalErrorInAnOutage`, an expected failure, used an unnamed client without a namespace. The [fix](bugs/queue-workers-exit-after-outage.md) keeps the documented `NOTAPPLIED` for such a client.
 `redisPyGetsATransientErrorOnlyForACallWithoutAnEffect` replaces it. It connects as the workers do, and also requires the plain error behind an applied write.
+
+**Second reading:** stricter for redis-py at a namespace, which is all that the workers use, and silent on other clients. Its pipeline arrives in one piece, so it missed a repeated write, which `TransientErrorsTest` now covers.
+
+`ConnectionDrainerTest` required that redis-py's last reply be withheld for 2 s, which [made the library repeat it](bugs/gateway-stop-cuts-pipeline.md). It now requires the reply after 500 ms, and still the open connection for 2 s. This has no second reader.
 ## The controller and the restart job
 
 - `ControllerRulesTest.massFailurePausesReplacementsAndRestartsTheDelay` gives its machine without members a detached volume, as a replacement leaves it. One that has never had a volume now counts, which `ControllerRoundTest` checks. The assertions are unchanged.
@@ -779,6 +783,9 @@ The 400 ms stay. The check starts once the group accepts a time to live. During 
 
 `ReroutingAnnouncementTest.reelectedLeaderAnnouncesNothing` now starts from the preceding term: after a gap, another member may have led.
 
+**Second reading:** as strict with stable leaders and fast disks. It no longer checks the order on slow disks, although only the 400 ms needed fast ones. In the check on two keys, a round that fails across a leader change need not serve its waiters, since only those of the first check are awaited.
+The old input of `reelectedLeaderAnnouncesNothing` had no test left; `reelectedLeaderAnnouncesAfterAGapInTerms` now requires the announcement.
+
 ## Quorums of observers
 
 - `SiteTest` expects six more steady messages in 10 s, which are the leaders' announcements. The width of its range is unchanged.
@@ -795,6 +802,9 @@ The mutants of `ClockMutationTest` that use a scenario also omit that flag, as a
 ## A malformed reply instead of an eviction
 
 The server now [ends a stalled pipeline](bugs/gateway-pipeline-deadlock.md) with a malformed reply before it evicts the connection. The simulated client accepts that reply only from a process that has counted an eviction, and treats it like that close.
+
+**Second reading:** as strict as the check of that close, which also counts any earlier eviction of the process. It does not check that every executed command was answered first; only `ResourceLimitsTest` does.
+
 ## The space of a stopped replica
 
 `PromiseConflictsTest.moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace` gets its first refusal from the leader instead of the command, and expects the leader's text in the second.

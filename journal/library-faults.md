@@ -31,6 +31,16 @@ A server may delay, redirect, relay, fail or close, and may know all that the ot
 
 The last two are bounded by a limit that a server chooses, and the eighth could be traded for failed calls. For the others, even such a trade would not help.
 
+## Second reading
+
+The rows on resent writes, `WATCH`, Lettuce's opening connection and late `KEYS`, `keyPrefix` and the stops were not refuted. Three arguments prove less than the heading says:
+
+- **A scan that omits a new group.** `SCAN` may return a key twice, so an old group that also scanned the slots that it has given away would be right in both runs. That holds for `SCAN` alone, not for `KEYS`, `DBSIZE` or `FLUSHALL`. Every such scan would be relayed, for ever.
+- **Unawaited calls, and split pipelines.** Both rows take the reloaded map as given, but it is a server's reply. With a map that keeps a slot's address while that process lives and relays, `w1` and `w2` share a connection. That is a gateway, with its two hops. Only a broken connection then reorders calls.
+- **No trade would help.** A former owner could fail a late `w1` instead of redirecting it. Nothing is reordered then, but `w2` passes a failed write, and so would every client with an old map fail.
+
+So these faults are the price of direct routing, and not impossible to prevent. None of the three was tried.
+
 ## Remedies that were tried
 
 | Remedy | Outcome |
@@ -40,6 +50,6 @@ The last two are bounded by a limit that a server chooses, and the eighth could 
 | [Announce a rerouting](bugs/lettuce-reroutes-keyless-commands.md) after every leader change | Built |
 | [Relay commands without a key](bugs/keyless-commands-after-handover.md) | Built for Jedis's `SCAN`. Other libraries would count a group twice. |
 | Relay instead of redirecting unawaited calls | ioredis has that for moves, and its test still fails once the map is reloaded. It was not extended to node-redis, which reloads at any redirection, and would otherwise take two hops for ever. |
-| Never close within a redis-py pipeline | [Built](bugs/gateway-stop-cuts-pipeline.md), up to a stall of 2 s |
+| Never close within a redis-py pipeline | [Built](bugs/gateway-stop-cuts-pipeline.md), up to a stall of 2 s, or a second one of 500 ms |
 | Abort an `EXEC` that may have lost its `WATCH` | Rejected on paper. Each `WATCH` would need a commit, so that a successor or another gateway knows of it. An unwatched `EXEC` of that host and slot would then fail while the watch is open. A forgotten `WATCH` never ends, so that needs a timeout, after which the fault returns. Failing only one `EXEC` may hit another caller's, and let the dependent one pass. |
 | Key definitions for ioredis | Its table of commands is compiled in, and cannot describe the keys of nested commands. A helper in the application would work, but does not protect a program that omits it. |

@@ -7,7 +7,7 @@
 **Cause.** Since [messages are ordered with all commands](publish-overtakes-pipelined-write.md), each change of channel waits for a commit. The stop's deadline discards the unread rest of the pipeline, and redis-py then repeats all of it.
 
 **Fix.** A stop [answers a redis-py pipeline to its end](gateway-stop-cuts-pipeline.md), so nothing is repeated.
-`RequestPlanner` sends a `PUBLISH` to the slot of the previous one if the slot map has both in one group. That slot's queue batches them in order, and each channel's messages still commit in its group.
+`RequestPlanner` sends a pipelined `PUBLISH` to the slot of the previous one if the slot map has both in one group. That slot's queue batches them in order, and each channel's messages still commit in its group, [unless that slot moves](publish-follows-another-slot.md).
 
 With one group, redis-py published pipelines of 100 to distinct channels at 24,300, 26,000 and 38,900 messages a second, against 570, 620 and 1,320 before. The runs alternated, on the JVM, on four CPUs of a machine with a load of about 55.
 

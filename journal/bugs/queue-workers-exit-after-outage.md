@@ -13,6 +13,9 @@ It is limited to redis-py at a gateway with a namespace, which these workers nee
 **What remains.** A write that was in flight when the group failed gets `UNKNOWNOUTCOME` after the timeout, and the worker exits. A connection error would make the library apply it twice.
 
 **Cost.** With retries on, which is the default of `redis.Redis`, such a call fails only after four timeouts. A program that looks for `NOTAPPLIED` gets another exception type.
-A call's start is inferred as [for a blocked command](gateway-stop-repeats-blocked-pipeline.md): a pipeline whose first request or KiB is answered before the rest arrives counts as two calls.
 
-**Tests.** `GatewayProcessTest.redisPyGetsATransientErrorOnlyForACallWithoutAnEffect`. Its `workerGetsNoFatalErrorForAWriteInFlight` is expected to fail.
+**A regression.** The first version started a new call behind any single request that was answered before the next arrived. But redis-py sends each request of over 6,000 bytes as a piece of its own, and busy threads delay the next one.
+In an independent test, an outage within such a pipeline made the library repeat it, and 2,220 values were stored twice without an error.
+Of two consecutive pieces, one is always large. So a call now starts only between two bursts of up to 1 KiB, or at a transaction. The cost is a plain `NOTAPPLIED` for a call that cannot be told from such a piece.
+
+**Tests.** `TransientErrorsTest`, and `GatewayProcessTest.redisPyGetsATransientErrorOnlyForACallWithoutAnEffect`. Its `workerGetsNoFatalErrorForAWriteInFlight` is expected to fail.

@@ -14,10 +14,10 @@ Each group's first range is repeated with all members. The library routes by a s
 **Cost.** Such a client now learns of a new leader slot by slot, and lists the former one as a primary until it reloads its slot map. Until then, its [commands without a key](keyless-commands-after-handover.md) throw.
 The manual's reload before such a call avoids that. Its reads save the round trips of `ASK`.
 
-**What remains.** redis-py before 5.1, by its source, ignores the nodes of a repeated range, so it gets the usual reply. So does every other library; one that sends reads and writes on different connections cannot order them.
+**What remains.** redis-py before 5.1 ignores the nodes of a repeated range, so at first it got the usual reply. So do unknown libraries; one that sends reads and writes on different connections cannot order them.
 
 **Tests.** `ClientRoutingTest.redisPyPipelineKeepsItsOrderWithReplicaReads` and `LibraryRoutingTest.givesRedisPyNoFollowerToReadFrom`. The reproduction had no wrong result in 60 tries.
-`givesEarlierRedisPyNoFollowerToReadFrom` is expected to fail.
+`earlierRedisPyLearnsOfFollowers` is expected to fail.
 
-**Outcome.** Version 5.0 now gets that map too, and the test passes; that version itself was not run. By its source, it ignores the followers of the repeated range, so with the default `dynamic_startup_nodes` its only seeds are the leaders, and it fails while all of those are down.
+**Outcome.** Version 5.0 now gets that map too, and the test passes. With 5.0.4, an independent test had 0 of 30 pipelines reordered, against 15 with 0.3.0. But that version ignores the followers of the repeated range, so with the default `dynamic_startup_nodes` its only seeds are the leaders, and it fails while all of those are down: in that test, for all 25 s after the only leader was killed.
 That outage needs a fault, and the manual's setting avoids it, whereas the wrong answer occurred on a healthy cluster. Clients that send no name [keep the usual map](../library-faults.md#remedies-that-were-tried).

@@ -13,7 +13,9 @@ import io.rejoindb.resp.Reply;
 import io.rejoindb.topology.GroupView;
 import io.rejoindb.topology.LostLeaders;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,6 +102,22 @@ class LibraryRoutingTest extends FrontendTestBase {
     client.callAll("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 5.0.8", "READONLY");
 
     assertThat(fetchNodeCounts().getFirst()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "redis-py 5.0 ignores the repeated ranges, and only those name followers",
+      withExceptions = AssertionError.class)
+  void earlierRedisPyLearnsOfFollowers() throws IOException {
+    startLeader();
+    client.callAll("CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 5.0.4", "READONLY");
+    client.send("CLUSTER SLOTS");
+    Set<Reply> firstSlots = new HashSet<>();
+
+    assertThat(((Reply.Array) client.receiveReply()).elements())
+        .map(entry -> ((Reply.Array) entry).elements())
+        .filteredOn(fields -> firstSlots.add(fields.getFirst()))
+        .anyMatch(fields -> fields.size() > 3);
   }
 
   @Test

@@ -54,6 +54,15 @@ class ReroutingAnnouncementTest {
   }
 
   @Test
+  void reelectedLeaderAnnouncesAfterAGapInTerms() {
+    mergeView(new Term(1), leader.topology.getSelf());
+
+    startServing(2);
+
+    assertThat(isRerouting()).isTrue();
+  }
+
+  @Test
   void reelectedLeaderAnnouncesItsOwnNewAddress() {
     mergeView(new Term(1), new MemberAddress(NAMES.getFirst(), new Address("previous-host", 7000)));
 

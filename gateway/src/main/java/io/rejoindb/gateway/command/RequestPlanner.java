@@ -24,6 +24,7 @@ import io.rejoindb.resp.HashSlots;
 import io.rejoindb.resp.RespVersion;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -47,6 +48,7 @@ public final class RequestPlanner {
   private @Nullable Namespace namespace;
   private @Nullable WatchedKeys watchedKeys;
   private IntUnaryOperator groupHints = _ -> -1;
+  private BooleanSupplier isConnectionIdle = () -> true;
 
   /** The slot to which the latest {@code PUBLISH} was sent. */
   private int messageSlot = CommandSpec.NO_SLOT;
@@ -59,9 +61,15 @@ public final class RequestPlanner {
     this.random = random;
   }
 
-  /** Lets the messages of one group share batches. See {@link Upstream#findGroupHint}. */
-  public void setGroupHints(IntUnaryOperator hints) {
+  /**
+   * Lets the pipelined messages of one group share batches.
+   *
+   * @param hints see {@link Upstream#findGroupHint}
+   * @param isIdle whether all earlier requests are answered
+   */
+  public void setGroupHints(IntUnaryOperator hints, BooleanSupplier isIdle) {
     groupHints = hints;
+    isConnectionIdle = isIdle;
   }
 
   /** Plans a command outside a transaction. {@code spec} must have validated {@code words}. */
@@ -187,10 +195,14 @@ public final class RequestPlanner {
         : random.nextInt(HashSlots.SLOT_COUNT);
   }
 
-  /** Consecutive messages of one group take one slot, whose queue batches them in their order. */
+  /**
+   * Pipelined messages of one group take one slot, whose queue batches them in their order. Others
+   * keep their own: a move of the shared slot would take them to another group.
+   */
   private int selectMessageSlot(int channelSlot) {
     int group = groupHints.applyAsInt(channelSlot);
     if (messageSlot == CommandSpec.NO_SLOT
+        || isConnectionIdle.getAsBoolean()
         || group < 0
         || group != groupHints.applyAsInt(messageSlot)) {
       messageSlot = channelSlot;

@@ -13,13 +13,16 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The close waits for the end of a transaction or a blocked command. A library that would repeat
  * a whole pipeline is closed only in a pause. Its last reply is withheld meanwhile, so that no
- * further call can fill that pause.
+ * further call can fill that pause, but only briefly: a socket timeout would repeat it too.
  */
 final class ConnectionDrainer {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** After this many checks, a connection that is never idle closes between two requests. */
   private static final int MAX_IDLE_CHECK_COUNT = 10;
+
+  /** Half of the shortest socket timeout of common libraries. */
+  private static final long MAX_WITHHOLDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The state of the connection's back end. */
   interface Client {
@@ -46,6 +49,12 @@ final class ConnectionDrainer {
   /** Whether only a transaction or a blocked command has kept a check from closing. */
   private boolean isCloseDeferred;
 
+  /** Whether a pause has outlasted the withholding, which the connection survives only once. */
+  private boolean hasReleasedReply;
+
+  /** Whether that pause still lasts. */
+  private boolean isReplyReleased;
+
   /** Watched keys prolong a refusal by {@code watchTimeoutNanos}, if it can end without a close. */
   ConnectionDrainer(Connection connection, TaskLoop loop, Client client, long watchTimeoutNanos) {
     this.connection = connection;
@@ -56,6 +65,7 @@ final class ConnectionDrainer {
 
   void recordInput() {
     hasRecentInput = true;
+    isReplyReleased = false;
   }
 
   /** Must be called after each pass, which then completes a deferred close. */
@@ -73,6 +83,7 @@ final class ConnectionDrainer {
   /** Returns whether the oldest reply must wait, because it may be the last of a call. */
   boolean withholdsReply() {
     return isStarted
+        && !isReplyReleased
         && client.getProfile().repeatsCalls()
         && !connection.getSession().isQuitting()
         && connection.getReplies().getQueuedCount() == 1
@@ -101,6 +112,11 @@ final class ConnectionDrainer {
       // Without the second condition, any read that ends with a request would cut a long pipeline.
       isCloseDeferred = isOverdue && isBetweenRequests;
       scheduleCheck();
+      if (withholdsReply() && isSilentFor(MAX_WITHHOLDING_NANOS)) {
+        hasReleasedReply = true;
+        isReplyReleased = true;
+        connection.advance();
+      }
     }
   }
 
@@ -108,9 +124,15 @@ final class ConnectionDrainer {
     if (!client.getProfile().repeatsCalls()) {
       return silentCheckCount > 0 && connection.getReplies().isIdle();
     }
-    long pauseNanos =
-        connection.isInputBurstSmall() ? CHECK_INTERVAL_NANOS : ClientPort.PIPELINE_IDLE_NANOS;
-    return silentCheckCount * CHECK_INTERVAL_NANOS >= pauseNanos;
+    if (connection.isInputBurstSmall()) {
+      return isSilentFor(CHECK_INTERVAL_NANOS);
+    }
+    boolean isSecondPause = hasReleasedReply && !isReplyReleased;
+    return isSilentFor(isSecondPause ? MAX_WITHHOLDING_NANOS : ClientPort.PIPELINE_IDLE_NANOS);
+  }
+
+  private boolean isSilentFor(long durationNanos) {
+    return silentCheckCount * CHECK_INTERVAL_NANOS >= durationNanos;
   }
 
   /** A close would let the same later writes pass, and lose the {@code WATCH} too. */

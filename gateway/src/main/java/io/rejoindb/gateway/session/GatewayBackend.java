@@ -93,7 +93,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   private RequestPlanner createPlanner() {
     RequestPlanner created =
         new RequestPlanner(settings.namespace(), engines.getRandom(), messageHub);
-    created.setGroupHints(slot -> selectUpstream().findGroupHint(slot));
+    created.setGroupHints(slot -> selectUpstream().findGroupHint(slot), this::isIdle);
     return created;
   }
 
@@ -201,7 +201,7 @@ public final class GatewayBackend implements Backend, CommandContext, Subscripti
   public void recordInput(int byteCount) {
     drainer.recordInput();
     if (hasTransientErrors()) {
-      transientErrors.recordInput();
+      transientErrors.recordInput(byteCount);
     }
   }
 

@@ -115,7 +115,7 @@ class SequencerTest {
    */
   @Test
   void consecutiveMessagesOfOneGroupShareABatch() {
-    planner.setGroupHints(environment::findGroupHint);
+    planner.setGroupHints(environment::findGroupHint, sequencer::isIdle);
     sendPipeline("PUBLISH b 1", "PUBLISH c 2", "PUBLISH a 3", "PUBLISH d 4", "PUBLISH c 5");
 
     assertThat(listCalls()).hasSize(1);
@@ -126,11 +126,36 @@ class SequencerTest {
   }
 
   @Test
+  void messageOutsideAPipelineGoesToTheSlotOfItsChannel() {
+    planner.setGroupHints(environment::findGroupHint, sequencer::isIdle);
+    sendPipeline("PUBLISH b 1");
+    answerCall("PUBLISH b 1", ONE);
+
+    sendPipeline("PUBLISH c 2");
+
+    assertThat(environment.latestSlot).isEqualTo(HashSlots.computeSlot("c".getBytes(UTF_8)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch names only the slot of its first channel, and follows that slot's move",
+      withExceptions = AssertionError.class)
+  void pipelinedMessageDoesNotDependOnTheSlotOfAnotherChannel() {
+    planner.setGroupHints(environment::findGroupHint, sequencer::isIdle);
+    sendPipeline("PUBLISH b 1");
+    sendPipeline("PUBLISH c 2");
+
+    answerCall("PUBLISH b 1", ONE);
+
+    assertThat(environment.latestSlot).isEqualTo(HashSlots.computeSlot("c".getBytes(UTF_8)));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Each change of group waits for the commit of the earlier message",
       withExceptions = AssertionError.class)
   void messagesOfManyChannelsNeedFewCommits() {
-    planner.setGroupHints(environment::findGroupHint);
+    planner.setGroupHints(environment::findGroupHint, sequencer::isIdle);
     for (int index = 0; index < 100; index++) {
       sendPipeline("PUBLISH {c" + index + "} m");
     }
@@ -610,6 +635,7 @@ class SequencerTest {
     boolean isEncodingReplies = true;
     boolean isMemoryScarce;
     int stalledGroup = -1;
+    int latestSlot = -1;
     long nanos;
 
     /** A call is named by its words, without the routing key of a batch. */
@@ -624,6 +650,7 @@ class SequencerTest {
       if (!call.matches("(EVAL|XREAD|PUBLISH).*|.* 1 1 1 1 1 1")) {
         assertThat(HashSlots.computeSlot(words[1])).isEqualTo(slot);
       }
+      latestSlot = slot;
       return startCall(call, kind.isWrite(), callback);
     }
 

@@ -60,18 +60,38 @@ class ConnectionDrainerTest {
   }
 
   @Test
-  void pipelineOfRedisPyEndsOnlyInAPauseBehindAWithheldReply() {
+  void pipelineOfRedisPyGetsItsLastReplyAfter500MillisAndOutlastsAStallOf2Seconds() {
     profile = ClientProfile.REDIS_PY;
     isBetweenRequests = true;
     runUntilOverdue();
 
     for (int count = 0; count < 20; count++) {
-      assertThat(drainer.withholdsReply()).isTrue();
+      assertThat(drainer.withholdsReply()).isEqualTo(count < 5);
+      assertThat(session.isQuitting()).isFalse();
       checks.remove().run();
     }
 
     assertThat(session.isQuitting()).isTrue();
     assertThat(drainer.withholdsReply()).isFalse();
+  }
+
+  @Test
+  void consecutivePipelinesOfRedisPyEndBehindTheSecondWithheldReply() {
+    profile = ClientProfile.REDIS_PY;
+    isBetweenRequests = true;
+    runUntilOverdue();
+
+    for (int pipeline = 0; pipeline < 2; pipeline++) {
+      assertThat(session.isQuitting()).isFalse();
+      drainer.recordInput();
+      for (int count = 0; count < 6; count++) {
+        assertThat(drainer.withholdsReply()).isTrue();
+        checks.remove().run();
+      }
+      assertThat(drainer.withholdsReply()).isFalse();
+    }
+
+    assertThat(session.isQuitting()).isTrue();
   }
 
   @ParameterizedTest
