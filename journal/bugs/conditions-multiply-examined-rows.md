@@ -10,6 +10,7 @@
 
 **Cost.** A query can pass up to 6 million rows instead of 2 million.
 
-**Open.** Beyond that budget, the first condition can exceed the limit although another would not. An exact choice needs statistics, or 2 million rows for each condition. No test shows this, since it needs millions of records.
+**Open.** Beyond that budget, the first condition can exceed the limit although another would not. An exact choice needs statistics, or 2 million rows for each condition.
 
 **Test.** `IndexMovesTest.queryWithManyConditionsCountsWhatOneOfThemCan`.
+`LargeIndexSearchTest.querySucceedsIfItsLastConditionIsTheMostSelective` is expected to fail. Its reader repeats rows instead of storing millions.

@@ -11,3 +11,4 @@
   Refusing direct clients too was rejected: any writer could then stop every client with an invented watermark, and `backup` and `restore-records`, which an operator needs after a loss, would stop with them.
 - **Cost:** group format 7, and 16 bytes of disk and about 40 of the leader's heap for each session that has written. `RJ.ACCEPTLOSS` needs every group, and cannot be queued in a transaction.
 - **Tests:** `HandshakeTest.rollbackThatAGatewayProvesIsRefusedToOthersUntilItIsAccepted`, `TimelineTest.markOfAnyEarlierWriterIsCheckedExactly` and `GatewayProcessTest.rolledBackGroupIsServedOnceTheOperatorAcceptsTheLoss`.
+  `HandshakeTest.rollbackThatAGatewayProvesIsRefusedToDirectClients` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Open.** The request may be the rest of a redirected pipeline, so it cannot be executed. A `MOVED` to the replica itself would cost one attempt, but would let that rest pass its start, which returns by way of the other group. No fix was built.
 
-**Test.** `PipelineOrderTest.connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns`, expected to fail, shows the cause.
+**Test.** `PipelineOrderTest.pooledConnectionOfGoRedisIsNotRedirectedForAReturnedSlot` and `connectionWithoutPipelinesStaysOpenWhenItsRedirectedSlotReturns` are expected to fail. They show the two lost attempts, without running the library.

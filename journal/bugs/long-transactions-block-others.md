@@ -28,3 +28,4 @@ Two more designs were rejected by reading. Ordering the transaction at its snaps
 Computing the reply after the merge, in a second execution, could contradict the effects, because a listing uses up the read limits of the commands after it.
 
 **Test.** `longTransactionThatListsKeysDoesNotBlockTheCreationOfKeys`.
+`longTransactionThatListsKeysCompletesWhileKeysAreCreated` is expected to fail.

@@ -15,4 +15,5 @@ Repeating the script with its first time was rejected: a later script of its slo
 **Cost.** Such a script runs three times. After an outage, a router's first write of a tag is refused once and retried.
 
 **Open.** A shared connection waits 50 ms for each row, so such a script still fails there while commits take longer. Concurrent transactions of 10,000 tags wait for each other's rows, and can time out.
-A hash with tens of thousands of tags delays writes by about 50 ms, because its rows are checked in one step. No fix of these has been tried, and the stepped clock measures none of them.
+A hash with tens of thousands of tags delays writes by about 50 ms, because its rows are checked in one step. No fix of these has been tried.
+`routerWritesATagThatDependsOnTheTimeWhileCommitsAreSlow` and `concurrentTransactionsOf10000TagsSucceedWhileCommitsAreSlow` are expected to fail. The delay has no test, since the stepped clock does not measure computation.

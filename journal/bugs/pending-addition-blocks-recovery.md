@@ -18,7 +18,7 @@ The attempt served the overwritten value, while the unchanged build waits. It wa
 **Alternatives that were not built.** In that test the volumes are from the pending addition, so no state on them distinguishes the two cases.
 A mark in `group-changes` changes its format. An outdated copy of that file, or of the unspent bootstrap file, would disable the check.
 
-**Test.** `OutsideWatermarkTest.groupWithOneEmptyVolumeRecoversBeforeAnAddedGroupIsCreated` is expected to fail.
+**Test.** `OutsideWatermarkTest.groupRecoversBeforeAnAddedGroupIsCreated` is expected to fail.
 
 Since every recovery waits for its observers, this also applies to intact volumes. At first it blocked clusters of two and three groups too, and their slot moves, as an independent test found.
 Those now count an added group only once a ballot lists it. A copy from before that ballot still meets the older observers, which a single group lacks. The test is now `groupRecoversBeforeAnAddedGroupIsCreated`.

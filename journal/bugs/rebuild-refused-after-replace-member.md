@@ -12,3 +12,4 @@ A name that is merely missing from the file still counts. So does a retired one 
 **Cost.** None.
 
 **Test.** `GroupRebuildTest.doesNotWaitForANameThatTheAddressFileHasRetired`.
+Its `doesNotWaitForARetiredNameThatTheAddressTemplateResolves` is expected to fail.

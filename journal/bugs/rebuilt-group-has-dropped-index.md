@@ -13,3 +13,4 @@ A leader of 0.3.0 is skipped. A restored cluster runs no ballot, so a group that
 **Cost.** One more request to each group in such a ballot.
 
 **Test.** `RebuildGroupTest.rebuiltGroupHasTheLatestIndexCatalog`, and `MovedSlotsRestoreTest.anExportHasTheLatestCatalogOfAnyGroupAndNoTemporaryKey`.
+`MovedSlotsRestoreTest.aRestoredGroupHasTheLatestCatalogOfAnyGroup` is expected to fail.

@@ -18,3 +18,4 @@ The second fix asked each group only until it had a leader. A further test showe
 **Cost.** Two more status rounds per group. While any group has no leader, `drain` of any machine gives no verdict and runs no hook, and can time out. `safe-to-stop` with the members' names still works.
 
 **Test.** `RenamedMemberTest`.
+Its `findsTheHostMembersWhileAGroupOnOtherMachinesHasNoLeader` is expected to fail.

@@ -19,3 +19,4 @@ Reporting a stall at once was not tried: that flag also causes handovers and aff
 **Second fix.** The commands do not count a member that they have asked in vain, as `StopSafetyTest.memberWithAFullDiskThatAnswersLateIsNoSpare` shows. So a member that only the operator's machine cannot reach now delays a roll.
 
 **Open.** The probe still lets the leader's status decide, since members may be barred from each other's HTTP ports. No test shows that.
+`StopSafetyTest.memberWithoutFreeSpaceIsNoSpareBeforeItsNextWrite`, which is expected to fail, shows the disk that no write has met.

@@ -13,3 +13,4 @@ From peer protocol 5 on, the answer has the volume's size, so a small volume get
 The reports are only in memory, so a group that restarts without a member knows nothing of it. Nor does one whose member stops before the first request, which follows an election within 5 s.
 
 **Tests.** `SpaceGuardTest.refusesGrowthIfTheMembersWithSpaceAreNoMajority` and `PromiseConflictsTest.moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace`.
+The remainder has no test: a group of three does not restart without that member, and a small volume needs a mount.

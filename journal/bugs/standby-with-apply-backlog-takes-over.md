@@ -11,3 +11,4 @@
 **Cost.** None on the wire. If the leader crashes before the standby is replaced, the group waits for the handover of a degraded leader, which is due after 2.1 s and later after needless changes.
 
 **Test.** `SlowStoreTest.handoverSkipsAStandbyWithAnApplyBacklog`, `standbyThatIsElectedWithAnApplyBacklogHandsOver` and `aMemberWithAnApplyBacklogIsNoSnapshotSource`.
+`StopSafetyTest.degradedMemberIsNoSpare` is expected to fail.

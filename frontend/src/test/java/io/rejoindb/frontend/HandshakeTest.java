@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakeTest extends FrontendTestBase {
   @Test
@@ -56,6 +57,14 @@ class HandshakeTest extends FrontendTestBase {
     client.send("COMMAND");
     assertThat(((Reply.Array) client.receiveReply()).elements())
         .hasSize(Integer.parseInt(client.call("COMMAND COUNT")));
+  }
+
+  @Test
+  @ExpectedToFail(value = "CLIENT TRACKING does not exist", withExceptions = AssertionError.class)
+  void answersTheDefaultHandshakeOfValkeyGo() throws IOException {
+    startLeader();
+
+    assertThat(client.callAll("HELLO 3", "CLIENT TRACKING ON OPTIN").getLast()).isEqualTo("OK");
   }
 
   @Test
@@ -216,6 +225,22 @@ class HandshakeTest extends FrontendTestBase {
     assertThat(otherGateway.call("GET b")).isEqualTo("nil");
     assertThat(client.call("GET b")).startsWith("-ROLLEDBACK");
     assertThat(client.callAll(session, "GET b").getLast()).isEqualTo("nil");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stored proof is refused only to connections with the capability rollback-proofs",
+      withExceptions = AssertionError.class)
+  void rollbackThatAGatewayProvesIsRefusedToDirectClients() throws IOException {
+    startLeader();
+    String lostSession =
+        "RJ.SESSION %s 0 %s 0 99".formatted(server.config.getClusterId(), FakeReplica.HISTORY.id());
+    String proof = client.callAll(lostSession, "CLIENT CAPA rollback-proofs", "GET b").getLast();
+    if (!proof.startsWith("-ROLLEDBACK")) {
+      throw new IllegalStateException("the gateway's read got " + proof + ", not ROLLEDBACK");
+    }
+
+    assertThat(server.connect().call("GET b")).startsWith("-ROLLEDBACK");
   }
 
   @Test

@@ -247,6 +247,24 @@ class PipelineOrderTest extends FrontendTestBase {
         .untilAsserted(() -> assertThat(client.call("SET a 2")).isEqualTo("OK"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The call has the same bytes as the rest of a redirected pipeline",
+      withExceptions = AssertionError.class)
+  void pooledConnectionOfGoRedisIsNotRedirectedForAReturnedSlot() throws IOException {
+    startLeader();
+    client.callAll("HELLO 3", "CLIENT SETINFO LIB-NAME go-redis(,go1.24.0)");
+    String redirection = client.call("INCR a");
+    acquireAllSlots();
+    String otherReply = server.connect().call("INCR a");
+    if (!redirection.startsWith("-MOVED") || !otherReply.equals("1")) {
+      throw new IllegalStateException(
+          "expected MOVED and 1, got " + redirection + ", " + otherReply);
+    }
+
+    assertThat(client.call("INCR a")).isEqualTo("2");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void redisPyGetsAskForAWholePipelineAfterTheLeadershipReturns(boolean startsWithRead)

@@ -1,6 +1,7 @@
 package io.rejoindb.records;
 
 import static io.rejoindb.records.TestConnection.splitWords;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rejoindb.consensus.model.GroupFormat;
@@ -12,6 +13,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exchanges values in every encoding with a real Valkey, and restores damaged ones. */
 class DumpRestoreTest {
@@ -111,6 +114,20 @@ class DumpRestoreTest {
       assertThat(executeCommand(createRestore(payload))).isEqualTo(Reply.OK);
       assertThat(normalizeReply(executeCommand(listing))).isEqualTo(expected);
     }
+  }
+
+  /** Redis 7.2 expects the size 16,383 behind an element in three bytes, and Valkey 9 in two. */
+  @Test
+  @ExpectedToFail(
+      value = "The payload has the encoding of Valkey 9",
+      withExceptions = AssertionError.class)
+  void streamFieldOf16378BytesHasTheEncodingOfRedis72() {
+    group.call("XADD k 1-1" + createTexts(16_378) + " v");
+
+    byte[] payload = ((Reply.Bulk) executeCommand(splitWords("DUMP k"))).toBytes();
+
+    int sizeOffset = new String(payload, ISO_8859_1).indexOf("x".repeat(16_378)) + 16_378;
+    assertThat(HexFormat.of().formatHex(payload, sizeOffset, sizeOffset + 3)).isEqualTo("00ffff");
   }
 
   @Test

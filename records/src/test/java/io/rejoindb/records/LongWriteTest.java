@@ -325,6 +325,24 @@ class LongWriteTest {
     assertThat(other.getReplies()).containsExactly("1");
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "The lock on the set of keys ends after 100 ms, and each new key repeats the transaction",
+      withExceptions = AssertionError.class)
+  void longTransactionThatListsKeysCompletesWhileKeysAreCreated() {
+    SteppedConnection connection = startLongTransaction("KEYS *", "INCR {t}a");
+
+    for (int attempt = 0; attempt < 10 && connection.getReplies().isEmpty(); attempt++) {
+      List<Runnable> results = replica.runWorkersAndWithholdResults();
+      replica.start("SET new" + attempt + " 1");
+      replica.advanceTime(Duration.ofMillis(200));
+      replica.deliverResults(results);
+    }
+
+    assertThat(connection.getReplies()).singleElement().asString().doesNotContain("NOTAPPLIED");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SET {t}a 5", "SET b1 1", "DEL b", "SET hash 1", "PEXPIRE b 100000"})
   void writeThatAffectsAListingRepeatsItsTransactionAndThenWaits(String write) {

@@ -22,6 +22,7 @@ import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.resp.search.LookupTerms;
 import io.rejoindb.store.RowFamily;
 import java.time.Duration;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -364,6 +365,68 @@ class PartitionedIndexTest {
         };
 
     assertThat(recordGroup.call("EVAL " + script + " 1 {r}o")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shared connection waits only 50 ms for each row",
+      withExceptions = AssertionError.class)
+  void routerWritesATagThatDependsOnTheTimeWhileCommitsAreSlow() {
+    createIndex();
+    delayRowRequests(Duration.ofMillis(80));
+    SteppedConnection router = connect();
+    router.sequence.setIndependentWrites(true);
+    router.sequence.setShared();
+    String script = "return(redis.call('hset',KEYS[1],'tag',table.concat(redis.call('time'))))";
+
+    // A router repeats a request that was not applied.
+    for (int attempt = 0; attempt < 10; attempt++) {
+      waitForReplies(router.send("EVAL " + script + " 1 {r}o"));
+    }
+
+    assertThat(router.getReplies()).contains("1");
+  }
+
+  @Test
+  void transactionOf10000TagsSucceedsWhileCommitsAreSlow() {
+    assertTransactionsOf10000TagsSucceed(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each transaction waits for the rows of all earlier ones",
+      withExceptions = AssertionError.class)
+  void concurrentTransactionsOf10000TagsSucceedWhileCommitsAreSlow() {
+    assertTransactionsOf10000TagsSucceed(20);
+  }
+
+  private void assertTransactionsOf10000TagsSucceed(int transactionCount) {
+    createIndex();
+    delayRowRequests(Duration.ofMillis(200));
+
+    List<SteppedConnection> writers =
+        IntStream.range(0, transactionCount)
+            .mapToObj(writer ->
+                connect()
+                    .sendTransaction(
+                        IntStream.range(0, 10)
+                            .mapToObj(number ->
+                                "HSET {r}o" + writer + ":" + number + " tag " + createTags(1_000))
+                            .toList()))
+            .toList();
+
+    assertThat(writers).flatMap(this::waitForReplies).containsOnly("[1 1 1 1 1 1 1 1 1 1]");
+  }
+
+  /** Holds each request that stores rows for {@code delay} of the stepped clock. */
+  private void delayRowRequests(Duration delay) {
+    IdentityHashMap<Message, Long> sendNanos = new IdentityHashMap<>();
+    cluster.isHeld =
+        carries(RowOperation.Kind.PUT)
+            .and(message -> {
+              long nowNanos = recordGroup.replica.loop.getNanos();
+              return nowNanos - sendNanos.computeIfAbsent(message, _ -> nowNanos) < delay.toNanos();
+            });
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits and the atomicity of scripts. */
 class ScriptTest extends ServingFixture {
@@ -171,6 +172,26 @@ class ScriptTest extends ServingFixture {
                   redis.call('del', key, key .. ':logs', key .. ':children', key .. ':results')
                 end
                 return redis.call('del', KEYS[1])
+                """))
+        .isEqualTo("1");
+  }
+
+  /** The jobs are not stored: the lookups of their keys alone exceed the limit. */
+  @Test
+  @ExpectedToFail(
+      value = "The script exceeds the limit on the work of its commands",
+      withExceptions = AssertionError.class)
+  void scriptDeletesAHistoryOf400000Jobs() {
+    assertThat(
+            evaluate(
+                """
+                for id = 1, 400000 do
+                  local key = '{t}' .. id
+                  redis.call('hmget', key, 'parentKey', 'parent')
+                  redis.call('del', key, key .. ':logs', key .. ':dependencies',
+                    key .. ':processed', key .. ':failed', key .. ':unsuccessful')
+                end
+                return 1
                 """))
         .isEqualTo("1");
   }

@@ -20,6 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code force-recover --empty} of a group whose members all run on empty volumes. */
 class GroupRebuildTest {
@@ -44,6 +45,18 @@ class GroupRebuildTest {
     FakeProcess successor = cluster.startUnlistedProcess(new MemberName("orders-0-5"));
     cluster.readAddresses().put(successor.name, successor.address);
     cluster.readAddresses().remove(first.name);
+    first.running = false;
+
+    assertThat(listRecipients(Set.of())).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A template also resolves a retired name, which then counts as a stopped member",
+      withExceptions = AssertionError.class)
+  void doesNotWaitForARetiredNameThatTheAddressTemplateResolves() {
+    cluster.hasAddressFile = false;
+    cluster.startUnlistedProcess(new MemberName("orders-0-5"));
     first.running = false;
 
     assertThat(listRecipients(Set.of())).hasSize(1);

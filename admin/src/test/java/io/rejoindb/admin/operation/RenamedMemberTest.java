@@ -3,6 +3,7 @@ package io.rejoindb.admin.operation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rejoindb.admin.AdminException;
 import io.rejoindb.admin.FakeCluster;
 import io.rejoindb.admin.FakeProcess;
 import io.rejoindb.admin.protocol.ProcessStatus;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that need a group's current names while no answer contains its membership. */
 class RenamedMemberTest {
@@ -105,6 +107,18 @@ class RenamedMemberTest {
     assertThatThrownBy(this::findHostMembers).hasMessageContaining("a leader of group 0");
 
     setRunning(true);
+    assertThat(findHostMembers()).containsExactly(NEW_NAME);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A group without a leader may have a member on the machine",
+      withExceptions = AdminException.class)
+  void findsTheHostMembersWhileAGroupOnOtherMachinesHasNoLeader() throws IOException {
+    cluster = FakeCluster.createHealthy(directory.resolve("two-groups"), 2);
+    replaceMember(2);
+    cluster.loseQuorum(new GroupId(1), "orders-1-0");
+
     assertThat(findHostMembers()).containsExactly(NEW_NAME);
   }
 

@@ -24,12 +24,14 @@ import io.rejoindb.consensus.model.LogIndex;
 import io.rejoindb.consensus.model.MemberName;
 import io.rejoindb.platform.disk.Directories;
 import io.rejoindb.platform.disk.LocalDisk;
+import io.rejoindb.records.keyspace.CatalogRows;
 import io.rejoindb.resp.StagingKeys;
 import io.rejoindb.resp.search.IndexCatalog;
 import io.rejoindb.resp.search.IndexDefinition;
 import io.rejoindb.storage.StorageOptions;
 import io.rejoindb.storage.VolumeInspector;
 import io.rejoindb.storage.VolumeReport;
+import io.rejoindb.store.rocks.RocksStateStore;
 import io.rejoindb.store.rocks.RocksStoreFactory;
 import io.rejoindb.testbed.cluster.PortRange;
 import java.io.IOException;
@@ -206,6 +208,26 @@ class MovedSlotsRestoreTest {
 
     assertThat(export.resolve("indexes.json")).content().contains("orders");
     assertThat(export.resolve("group-0.jsonl")).content().hasLineCount(1).contains("{b}moved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each group is restored with its own catalog, and no ballot follows",
+      withExceptions = AssertionError.class)
+  void aRestoredGroupHasTheLatestCatalogOfAnyGroup() throws IOException {
+    cluster.getGroup(1).mergeCatalog(new IndexCatalog(1, 0, List.of()), 3);
+    archiveAllGroups(10);
+
+    try (PortRange unusedPorts = PortRange.reserve(64)) {
+      Path volume = restoreVolume(restoreConfig(unusedPorts.getBasePort()), backups);
+      String storeDirectory =
+          volume.relativize(listFiles(volume, "CURRENT").getFirst().getParent()).toString();
+      try (LocalDisk disk = LocalDisk.lock(volume);
+          var store =
+              (RocksStateStore) RocksStoreFactory.createOffline().open(disk, storeDirectory)) {
+        assertThat(CatalogRows.readCatalog(store.getLatestRows()).version()).isOne();
+      }
+    }
   }
 
   @Test
