@@ -25,3 +25,5 @@ The other commands and libraries keep the exception: a client that lists two mem
 
 An independent test of the clients found that Jedis's `publish` throws in the same way after a planned leader change. A follower relays that too, with a token, and closes the connection after an error, so that no later write passes it (`StockClientsTest.jedisPublishesAfterALeaderChange`).
 A connection on which a write was redirected keeps the exception, since the message may belong to that write's pipeline.
+
+`jedisScansTheCluster` then failed once with `MOVED`, right after `init`. By reading, a follower relayed nothing until its store had applied the group's format. It now relays unless that format is 5, which release 0.2.0 may lead. A leader that hands over while the `SCAN` waits still replies `MOVED`, so the test now has stable leaders. Forty repetitions reproduced neither cause.

@@ -66,7 +66,8 @@ class StockClientsTest {
 
   @Test
   void jedisScansTheCluster() throws Exception {
-    Address seed = getAddresses(startCluster()).getFirst();
+    LocalCluster cluster = clusters.start(clusters.create(LAYOUT, 0, Clusters.STABLE_LEADER));
+    Address seed = getAddresses(cluster).getFirst();
     var seeds = Set.of(new HostAndPort(seed.host(), seed.port()));
     try (var client = RedisClusterClient.builder().nodes(seeds).build()) {
       KEY_OF_EACH_GROUP.forEach(client::incr);

@@ -183,7 +183,7 @@ public final class CommandInterpreter {
   }
 
   private boolean canRelayCommand() {
-    return client.getContext().replica().acceptsGateways()
+    return client.getContext().replica().mayAcceptGateways()
         && !client.getTransaction().isOpen()
         && !client.getSequence().isRedirectionOpen()
         && !client.getSequence().hasOpenRefusal()

@@ -51,6 +51,11 @@ public interface LocalReplica {
     return false;
   }
 
+  /** Like {@link #acceptsGateways}, but also true until this replica has applied a format. */
+  default boolean mayAcceptGateways() {
+    return acceptsGateways();
+  }
+
   /** Returns the group's wall-clock time, as far as this process knows it. */
   default Instant getTime() {
     return Instant.now();

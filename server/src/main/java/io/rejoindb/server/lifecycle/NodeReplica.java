@@ -82,6 +82,13 @@ record NodeReplica(NodeHandle node, GroupId group, Gossip gossip) implements Loc
   }
 
   @Override
+  public boolean mayAcceptGateways() {
+    RecordService records = node.findRecordService();
+    GroupState state = records == null ? null : records.findGroupState();
+    return state == null || !state.format().equals(GroupFormat.ENTRY_MARKS);
+  }
+
+  @Override
   public Instant getTime() {
     return node.getGroupClock().getCorrectedTime();
   }
