@@ -22,3 +22,4 @@ A leader without any steady clock now waits for every live voter's answer, for a
 **Cost.** After a correct step of over a second on a majority, or a suspension of all machines, requests that depend on the time are refused for ten times the step, or until the group restarts as a whole. An append grows by 9 bytes, and its response by 18. A step during a restart of the whole group is still followed; the observers' clocks are not consulted.
 
 **Tests.** The scenarios `STEP_ALL_CLOCKS`, with four mutants in `ClockMutationTest`, and `SUSPEND_ALL_MEMBERS`.
+`ClockErrorTest.timeIsNotAheadAfterALastingStepOfAllWallClocks` and `timeIsCertainSoonAfterAHiddenPauseOfAllMachines` are expected to fail.

@@ -11,6 +11,8 @@ import io.rejoindb.simulation.host.ReplicaProcess;
 import io.rejoindb.simulation.invariant.Checkers;
 import io.rejoindb.simulation.kernel.Environment;
 import io.rejoindb.simulation.kernel.Trace;
+import io.rejoindb.simulation.kernel.Violation;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -61,6 +63,37 @@ class ClockErrorTest {
     leader.advanceClock(JUMP);
 
     assertTimeIsNotAhead();
+  }
+
+  /** The invariant {@code KeysNeverExpireEarly} fails after 30 s. */
+  @Test
+  @ExpectedToFail(
+      value = "A step that lasts for ten times its size counts as correct",
+      withExceptions = Violation.class)
+  void timeIsNotAheadAfterALastingStepOfAllWallClocks() {
+    script.listProcesses("ABCDE").forEach(process -> process.getClocks().setWallSkew(3 * SECOND));
+    environment.loop().runFor(40 * SECOND);
+
+    assertTimeIsNotAhead();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A hidden pause looks like a wrong step for ten times its duration",
+      withExceptions = AssertionError.class)
+  void timeIsCertainSoonAfterAHiddenPauseOfAllMachines() {
+    Runnable resume = script.suspend(script.listProcesses("ABCDEW"));
+    environment.loop().runFor(2 * SECOND);
+    resume.run();
+    environment.loop().runFor(10 * SECOND);
+
+    AgreedTime time =
+        script.listProcesses("ABCDE").stream()
+            .map(process -> process.getCore().findAgreedTime())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow();
+    assertThat(time.currentMillis() - time.reachedMillis()).isLessThan(1_000);
   }
 
   private void assertTimeIsNotAhead() {
