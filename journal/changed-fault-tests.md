@@ -825,3 +825,18 @@ This section is by the change's author.
 | The audit | After a timeout it restarts the cluster, reads every key, and runs each check that needs no restore. Without final values, it names the checks that it omits. The run still fails. |
 
 `Operator.declareAwaitedVolumesLost` is unchanged: it still kills duplicates first, and takes a witness's own report.
+
+**Second reading** of three rows, from the code:
+
+- `SiteOperator`'s first change is stricter. The second is looser, and no test bounds how often `NO_FREE_MACHINE` occurs. It would hide a controller that wastes a machine, but no failed recovery, since the group must serve.
+- The empty witness's test is right to drop the displacement. It is weaker in one respect: it does not require that one of the two processes exits.
+- The audit is stricter, and an aborted run still fails. Its restart uses the current volumes, so after an abort within a fault that erases or swaps some, a reported loss needs a look at that fault.
+
+## Routers' former expected failures
+
+This section is by a second reader. They pass with their workloads unchanged, except:
+
+- `RejoinClientTest.firstLargeCallDoesNotNeedTheSeed` and `findsAnIdleGroupAfterAllMembersHaveMoved` wait 30 s instead of 3 s. They still require success, but no longer a prompt one.
+- `RoutingEngineTest.slowCallDoesNotFailTheCallOfAnotherSlot` has its fake server report the slow call. `SlowCommandsTest` covers a real leader.
+- `SpaceShortageTest.popsWithTokensDoNotWriteTheQueueIntoTheReserve` counted the log's bytes. Its replacements show that a reply is dropped, but not that a group leaves its disk reserve, so they are weaker.
+- `GatewayCommandsTest.transactionCallsALargeScript1000Times` also uses a namespace and a second script, which is stricter.

@@ -10,7 +10,7 @@
 
 - *A start deadline travels with each call.* `RJ.DEADLINE` gives it for the following requests, and is repeated when it is a sixteenth of the remaining time out of date. The leader refuses a request that it could not start by then, and the client one that it could not send.
   A gateway's deadline is its timeout. The Java client's is at three quarters of it: with none to spare, each call of a long queue starts just in time to be answered too late. A call that has waited for a leader, and not for other calls, gets a new deadline instead.
-- *A missed deadline starts the shedding.* The detector knew only backlogs that grow, and that of an outage shrinks.
+- *A missed deadline starts the shedding.* The detector knew only backlogs that grow, and that of an outage shrinks. The answered calls must be [slow too](missed-deadline-starts-shedding.md).
 - *An overloaded class queues at most 2 s of its own throughput.* The limit used to follow the lowest latency, which other clients' backlogs inflate, and slow writes could fill the share of fast reads. That also made writes time out after a leader change at twice the top rate.
 
 The deadline is on the client's monotonic clock. The leader takes the lowest offset that any report has shown, and lets it rise by 0.1% for drift. Counting from the handshake, as `RJ.ELAPSED` does, was rejected: a pause of the client there would shorten every later deadline.

@@ -35,7 +35,7 @@ final class OverloadDetector {
   private final int minPendingCount;
   private final LongSupplier clientUnansweredCount;
 
-  private boolean hasMissedDeadline;
+  private long missedDeadlineCount;
   private long leaderChangeNanos;
   private long lastOverloadNanos;
   private long lastClientUnansweredCount;
@@ -57,12 +57,12 @@ final class OverloadDetector {
 
   void recordOverload(long nowNanos) {
     lastOverloadNanos = nowNanos;
-    hasMissedDeadline = false;
+    missedDeadlineCount = 0;
   }
 
   /** A backlog that does not grow, as after an outage, is an overload too if it fails calls. */
   void recordMissedDeadline() {
-    hasMissedDeadline = true;
+    missedDeadlineCount++;
   }
 
   void onLeaderChanged(long nowNanos) {
@@ -75,8 +75,8 @@ final class OverloadDetector {
   @Nullable LoadWindow detectOverload(LoadWindow window) {
     long clientGrowthCount = clientUnansweredCount.getAsLong() - lastClientUnansweredCount;
     lastClientUnansweredCount += clientGrowthCount;
-    boolean isFailingCalls = hasMissedDeadline && window.pendingCount() > minPendingCount;
-    hasMissedDeadline = false;
+    boolean isFailingCalls = isFailingCalls(window);
+    missedDeadlineCount = 0;
     if (isFailingCalls) {
       growingWindowCount = 0;
       return window;
@@ -101,6 +101,20 @@ final class OverloadDetector {
     }
     growingWindowCount = 0;
     return growth;
+  }
+
+  /**
+   * A call also misses its deadline if its timeout is shorter than the others', or if it is retried
+   * after refusals. So the answered calls must be slow too, and the misses frequent, unless that
+   * latency would end even a mild excess.
+   */
+  private boolean isFailingCalls(LoadWindow window) {
+    boolean areMissesFrequent =
+        missedDeadlineCount > MIN_EXCESS_PER_ANSWER * window.answeredCount();
+    return missedDeadlineCount > 0
+        && window.pendingCount() > minPendingCount
+        && window.minLatencyNanos()
+            > (areMissesFrequent ? SHORT_DELAY_NANOS : MILD_EXCESS_DELAY_NANOS);
   }
 
   private static boolean isGrowing(LoadWindow window) {

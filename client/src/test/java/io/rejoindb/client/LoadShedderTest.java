@@ -183,6 +183,39 @@ class LoadShedderTest {
     assertThat(writes.answeredCount).isEqualTo(5_500L * TOP_RATE);
   }
 
+  /** The closed loop's latency is 500 ms, and the missed deadlines are those of short timeouts. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1000, true"})
+  void missedDeadlinesStartTheSheddingOnlyIfTheyAreFrequent(int missedCount, boolean isShed) {
+    Runnable closedLoop = () -> writes.submitCalls(500 * TOP_RATE - writes.getPendingCount());
+    runLoad(2_000, closedLoop);
+
+    recordMissedWrites(missedCount);
+    runLoad(500, closedLoop);
+
+    assertThat(shedder.isShedding()).isEqualTo(isShed);
+  }
+
+  /** The pending writes are retried after refusals, and delay no other. */
+  @Test
+  void missedDeadlinesStartNoSheddingWhileOtherCallsAreAnsweredPromptly() {
+    for (int count = 0; count < 2_000; count++) {
+      assertThat(shedder.tryAdmit(TrafficClass.WRITE)).isTrue();
+    }
+    runLoad(2_000, () -> writes.submitCalls(1));
+
+    recordMissedWrites(1_000);
+    runLoad(500, () -> writes.submitCalls(1));
+
+    assertThat(writes.refusedCount).isZero();
+  }
+
+  private void recordMissedWrites(int missedCount) {
+    for (int count = 0; count < missedCount; count++) {
+      shedder.recordMissedDeadline(TrafficClass.WRITE);
+    }
+  }
+
   @Test
   void mildOverloadIsShedBeforeCallsTimeOut() {
     runLoad(20_000, () -> reads.submitCalls(TOP_RATE * 5 / 4));

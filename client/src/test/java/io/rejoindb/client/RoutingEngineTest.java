@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The engine on a caller's event loop, against a scripted server. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -230,6 +231,24 @@ class RoutingEngineTest {
     assertThat(result.join()).isEqualTo(Reply.integer(1));
     assertThat(server.dataRequests.stream().filter(words -> words.contains("INCR")).distinct())
         .hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A moved write does not learn that its first attempt was rejected too",
+      withExceptions = AssertionError.class)
+  void unknownScriptBehindASlowCallGetsNoScript() {
+    Reply noScript = Reply.error("NOSCRIPT No matching script.");
+    server.reportsSlowRequests = true;
+    server.script.addAll(List.of(Reply.integer(1), noScript, noScript));
+    CompletableFuture<Reply> result = new CompletableFuture<>();
+
+    loop.execute(() -> {
+      engine.submit(Arguments.encodeAll("GET", FakeServer.SLOW_KEY), SLOT, false, reply -> {});
+      engine.submit(Arguments.encodeAll("EVALSHA", "digest", "0"), SLOT, true, result::complete);
+    });
+
+    assertThat(result.join()).isEqualTo(noScript);
   }
 
   @Test
