@@ -417,3 +417,9 @@ Every variant had the same verdict, event count, simulated time and last random 
 | Commit 8b283357, seeds from 51,000,000 | 131,328 | 2: a [gap of the checker](#a-clock-error-that-outlasted-its-leader) and a [needless wait](#a-former-voter-without-a-history), since fixed |
 | **Commit 49fb2b46**, seeds from 54,000,000 and 55,000,000 | **1,078,576** | 0 |
 | Commit 6ececeab, seeds from 56,100,000, for 45 s in each of the eight other profiles | 10,306 | 3, [open](#open-seeds) |
+
+## A timer that waited behind a clock jump
+
+Seed 91 of `INDEXES` left a record deferred for 6 s. The builder's pause of under 300 ms had lasted that long.
+The simulated event loop arms one timer, for its earliest deadline. After a jump of the monotonic clock that deadline had passed, but its timer had not fired, so no later one was armed. A kernel's timer fires at the jump.
+The loop now arms a new timer once the pending one is overdue. The product and the check are unchanged. The first guess, a builder that pauses too long between passes, was wrong.

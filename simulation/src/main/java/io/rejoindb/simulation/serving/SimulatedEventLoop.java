@@ -82,7 +82,8 @@ public final class SimulatedEventLoop extends AbstractScheduledEventExecutor imp
       scheduleRun();
     }
     long deadline = nextScheduledTaskDeadlineNanos();
-    if (deadline >= 0 && deadline < timerDeadline) {
+    // After a jump of the clock, the pending timer is overdue, and would delay all later ones.
+    if (deadline >= 0 && (deadline < timerDeadline || timerDeadline < ticker.nanoTime())) {
       timerDeadline = deadline;
       threads.scheduleTimer(deadline - ticker.nanoTime(), () -> expireTimer(deadline));
     }
