@@ -50,7 +50,7 @@ The tests are `LibraryRoutingTest.refusesAKeysCommandThatLettuceMayHaveReroutedB
 A leader without an earlier view now makes the announcement, unless no member has ever restarted. That costs Lettuce its `KEYS` for a minute after a cold restart, even at the same addresses.
 Exempting a new group by its term was rejected on paper, since a split vote would refuse `KEYS` in a new cluster. Comparing the addresses of the stored membership would need a sample from before the recovery.
 The same reading found that a member inherited nothing from its own earlier term, so its own new address was not announced. It now inherits that view too.
-The tests are `StockClientsTest.lettuceSendsALegacyKeysCommandForAClusterAtNewAddressesToNoOtherGroup` and `ReroutingAnnouncementTest`, whose case of an outdated view is expected to fail.
+The tests are `StockClientsTest.lettuceSendsALegacyKeysCommandForAClusterAtNewAddressesToNoOtherGroup` and `ReroutingAnnouncementTest`. The case of an outdated view has since been fixed.
 
 **Fifth outcome.** Each new leader makes the announcement, unless it has itself led in the preceding term, and that case passes. It costs Lettuce its `KEYS` for a minute after any other group's leader change, also a planned one.
 Announcing only after a gap in the terms was rejected: the known view can be an early one of the preceding term.
