@@ -758,6 +758,7 @@ The test still requires every fault and decision. It now runs up to 5,000 furthe
 - The script that showed [two stops together](bugs/roll-skips-pending-restart.md) has its own imitation of the earlier hook. `RestartJobTest` replaces it, and runs the generated one.
 
 **Second reading:** `RestartJobTest` is stricter about the hook, but no test runs a roll with it. The mutant is weaker: it no longer shows that the comparison of two inventories is needed.
+The mass-failure test is as strict: its machine now has the state that its comment named, and the count must still be 3 of 20.
 
 ## A stopped archiver
 
@@ -839,4 +840,5 @@ This section is by a second reader. They pass with their workloads unchanged, ex
 - `RejoinClientTest.firstLargeCallDoesNotNeedTheSeed` and `findsAnIdleGroupAfterAllMembersHaveMoved` wait 30 s instead of 3 s. They still require success, but no longer a prompt one.
 - `RoutingEngineTest.slowCallDoesNotFailTheCallOfAnotherSlot` has its fake server report the slow call. `SlowCommandsTest` covers a real leader.
 - `SpaceShortageTest.popsWithTokensDoNotWriteTheQueueIntoTheReserve` counted the log's bytes. Its replacements show that a reply is dropped, but not that a group leaves its disk reserve, so they are weaker.
+- `CommandCostTest` follows the limit of a token from 200,000 elements to a million, and still tests both sides of it. `FakeServer` only gained the new pushes and commands.
 - `GatewayCommandsTest.transactionCallsALargeScript1000Times` also uses a namespace and a second script, which is stricter.
