@@ -10,6 +10,9 @@
 The reply is nil if the command has a timeout and has found its keys empty, as after `CLIENT UNBLOCK`. Otherwise it is `NOTAPPLIED`, which stops later writes.
 Answering every blocked command was rejected: Celery and RQ exit on an error, and a caller without a timeout expects no nil, whereas all of them reconnect after a close.
 
-**Cost.** Such a command can reply nil before its timeout.
+**A twin.** The first fix took any single request for a whole call. But redis-py sends one of over 6,000 bytes as a piece of its own, and busy threads delay the next piece. An independent test had such an `RPUSH` before `BLPOP` doubled in four of four restarts.
+A write now counts for the next request unless its burst had at most 1 KiB.
 
-**Test.** `StopLoad`, and the mutant "a stop cuts a blocked pipeline".
+**Cost.** Such a command can reply nil before its timeout. That includes a separate call directly behind a large write, which gets `NOTAPPLIED` if it has no timeout.
+
+**Tests.** `InputBurstTest`, `StopLoad`, and the mutant "a stop cuts a blocked pipeline".

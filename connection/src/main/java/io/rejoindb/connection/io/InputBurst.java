@@ -19,7 +19,8 @@ public final class InputBurst {
   /** {@code isIdle} says whether all earlier input has been answered. */
   public void recordInput(int byteCount, boolean isIdle) {
     if (isIdle) {
-      hasPipelineWrite &= !isSmall();
+      // redis-py sends a large request of a pipeline as a piece of its own.
+      hasPipelineWrite &= burstBytes > MAX_SMALL_BURST_BYTES;
       burstBytes = 0;
       startCommandCount = session.getCommandCount();
     }
