@@ -54,6 +54,7 @@ class ScriptTest extends ServingFixture {
           recursion ¦ cmsgpack.unpack(('\\145'):rep(9999))
           recursion ¦ cjson.decode_max_depth(1e6) cjson.decode(('['):rep(9999))
           writes more than ¦ local s = ('x'):rep(1e5) for i = 1, 300 do redis.pcall('set', '{t}' .. i, s) end
+          writes more than ¦ for i = 1, 2e5 do redis.call('set', '{t}b', 1) redis.call('del', '{t}b') end
           """)
   void scriptBeyondALimitChangesNothing(String expectedText, String script) {
     assertThat(evaluate(WRITE + script)).startsWith("ERR").contains(expectedText);
@@ -194,6 +195,19 @@ class ScriptTest extends ServingFixture {
                 return 1
                 """))
         .isEqualTo("1");
+  }
+
+  @Test
+  void scriptThatDeletes450000KeysMeetsTheWriteLimit() {
+    callAll(
+        450,
+        page ->
+            "EVAL for\ti=%d,%d\tdo\tredis.call('set','{t}'..i,1)end 1 {t}a"
+                .formatted(page * 1_000, page * 1_000 + 999));
+
+    assertThat(evaluate("for i = 0, 449999 do redis.call('del', '{t}' .. i) end return 1"))
+        .contains("writes more than");
+    assertThat(client.call("DBSIZE")).isEqualTo("450000");
   }
 
   /** Redisson's delayed queue removes up to 100 due messages in one script. */

@@ -58,6 +58,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
   private final RemoteRowChanges remoteRows = new RemoteRowChanges(undoActions::push);
   private boolean hasWriteLimit = true;
   private long requestStartBytes;
+  private long requestStartVersion;
+  private long exemptBytes;
   private long requestSavepoint;
   private long innermostSavepoint;
   private long requestStartKeyCount;
@@ -170,6 +172,8 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     overlay.beginTransaction();
     hasWriteLimit = true;
     requestStartBytes = overlay.getOpenBytes();
+    requestStartVersion = metadata.lastVersion;
+    exemptBytes = 0;
     requestSavepoint = overlay.createSavepoint();
     innermostSavepoint = requestSavepoint;
     requestStartKeyCount = metadata.keyCount;
@@ -208,6 +212,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     long savepoint = overlay.createSavepoint();
     long keyCount = metadata.keyCount;
     long startBytes = requestStartBytes;
+    long startExemptBytes = exemptBytes;
     long tokenBytes = metadata.tokenGenerationBytes;
     int undoActionCount = undoActions.size();
     innermostSavepoint = savepoint;
@@ -220,6 +225,7 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
       metadata.keyCount = keyCount;
       metadata.tokenGenerationBytes = tokenBytes;
       requestStartBytes = startBytes;
+      exemptBytes = startExemptBytes;
       undoChangesAfter(undoActionCount);
       throw failure;
     } finally {
@@ -323,9 +329,16 @@ public sealed class KeyspaceWriter extends KeyspaceReader permits ForkWriter {
     undoActions.push(action);
   }
 
-  /** Lets the current request write {@code byteCount} more bytes. */
-  void exemptFromWriteLimit(long byteCount) {
-    requestStartBytes += byteCount;
+  /**
+   * Lets the current request write {@code byteCount} more bytes for the deletion of {@code record},
+   * unless it has written that itself, and up to {@link RecordLimits#MAX_EXEMPT_BYTES} in total.
+   */
+  void exemptFromWriteLimit(StoredRecord record, long byteCount) {
+    if (record.getVersion() <= requestStartVersion) {
+      long addedBytes = Math.min(byteCount, RecordLimits.MAX_EXEMPT_BYTES - exemptBytes);
+      exemptBytes += addedBytes;
+      requestStartBytes += addedBytes;
+    }
   }
 
   long getInnermostSavepoint() {

@@ -164,7 +164,7 @@ public final class RecordRows {
             : EntryAnnotation.Kind.DELETED;
     long startBytes = overlay.getOpenBytes();
     WatchStamps.recordDeletion(overlay, record);
-    keyspace.exemptFromWriteLimit(overlay.getOpenBytes() - startBytes);
+    keyspace.exemptFromWriteLimit(record, overlay.getOpenBytes() - startBytes);
     overlay.addAnnotation(new EntryAnnotation(cause, record.getVersion()));
     keyspace.deleteRow(record.rowKey());
     reportChange(

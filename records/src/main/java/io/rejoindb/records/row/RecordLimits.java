@@ -15,6 +15,13 @@ public final class RecordLimits {
   public static final int MAX_WRITTEN_BYTES = 20 << 20;
 
   /**
+   * The maximum size by which the deletions of a request raise that limit. The minimum covers one
+   * command with the maximum number of keys.
+   */
+  public static final long MAX_EXEMPT_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 12, 20 << 20, 48 << 20);
+
+  /**
    * The maximum size of the data that one request reads, apart from streamed parts of its reply.
    */
   public static final long MAX_READ_BYTES = 256 << 20;
