@@ -210,6 +210,18 @@ class ScriptTest extends ServingFixture {
     assertThat(client.call("DBSIZE")).isEqualTo("450000");
   }
 
+  @Test
+  void removalsAtTheHeadStayCheapAfterASearchOfTheWholeList() {
+    callAll(200, _ -> "RPUSH {t}a" + " waiting".repeat(1000));
+
+    assertThat(
+            evaluate(
+                "redis.call('lrem', KEYS[1], 1, 'missing')"
+                    + " for i = 1, 15000 do redis.call('lrem', KEYS[1], 1, 'waiting') end"
+                    + " return redis.call('llen', KEYS[1])"))
+        .isEqualTo("185000");
+  }
+
   /** Redisson's delayed queue removes up to 100 due messages in one script. */
   @Test
   void scriptRemoves100ElementsBehind100000Others() {

@@ -31,9 +31,10 @@ final class ValueHashCache {
   private long version;
   private boolean isDescending;
 
-  /** By the distance from the end at which the search starts. */
+  /** By the distance from the end at which the search starts, plus {@link #firstIndex}. */
   private int[] hashes = new int[0];
 
+  private int firstIndex;
   private int hashCount;
 
   /**
@@ -62,18 +63,18 @@ final class ValueHashCache {
     if (offsets.length == 0 || !cache.isValidFor(list, range)) {
       return;
     }
-    int keptCount = 0;
-    for (int index = 0, removedCount = 0; index < cache.hashCount; removedCount++) {
-      int endIndex =
-          removedCount < offsets.length
-              ? (int) Math.min(offsets[removedCount], cache.hashCount)
-              : cache.hashCount;
-      System.arraycopy(cache.hashes, index, cache.hashes, keptCount, endIndex - index);
-      keptCount += endIndex - index;
-      index = endIndex + 1;
+    // Only the codes before a removal move, so the work is bounded by that of its search.
+    int removedCount = 0;
+    for (int index = offsets.length - 1; index >= 0; index--) {
+      if (offsets[index] < cache.hashCount) {
+        removedCount++;
+        int start = cache.firstIndex + (index == 0 ? 0 : (int) offsets[index - 1] + 1);
+        int length = cache.firstIndex + (int) offsets[index] - start;
+        System.arraycopy(cache.hashes, start, cache.hashes, start + removedCount, length);
+      }
     }
-    list.getKeyspace().countWork(keptCount);
-    cache.hashCount = keptCount;
+    cache.firstIndex += removedCount;
+    cache.hashCount -= removedCount;
     cache.version = list.getKeyspace().getVersion(requireNonNull(list.getRecord()).getKey());
   }
 
@@ -91,6 +92,7 @@ final class ValueHashCache {
       recordKey = record.rowKey();
       version = record.getVersion();
       isDescending = range.isDescending();
+      firstIndex = 0;
       hashCount = 0;
     }
     int expectedHash = computeHash(value);
@@ -100,7 +102,7 @@ final class ValueHashCache {
       while (index >= hashCount) {
         addNextHash(list, range);
       }
-      if (hashes[index] == expectedHash) {
+      if (hashes[firstIndex + index] == expectedHash) {
         break;
       }
     }
@@ -116,13 +118,14 @@ final class ValueHashCache {
   }
 
   private void addNextHash(CollectionReader list, RankRange range) {
-    if (hashCount == hashes.length) {
-      int capacity = Math.max(UNCACHED_COUNT, 2 * hashCount);
+    if (firstIndex + hashCount == hashes.length) {
+      int capacity = Math.clamp(2L * hashCount, UNCACHED_COUNT, MAX_HASH_COUNT);
       list.getKeyspace().reserveMemory((long) capacity * Integer.BYTES);
-      hashes = Arrays.copyOf(hashes, capacity);
+      hashes = Arrays.copyOfRange(hashes, firstIndex, firstIndex + capacity);
+      firstIndex = 0;
     }
     byte[] position = list.getNameAt(range.getRank(hashCount));
-    hashes[hashCount] = computeHash(requireNonNull(list.findRow(position)));
+    hashes[firstIndex + hashCount] = computeHash(requireNonNull(list.findRow(position)));
     hashCount++;
   }
 
