@@ -12,7 +12,7 @@ An operator's setting was rejected, since the default is what fails. The limit o
 
 **Cost.** An endless loop of commands runs four times as long, and now locks its slot if it writes. A gateway of release 0.3.0 resends a script that takes over 5 s.
 
-**Limit.** The cleanup of 150,000 jobs took 8 s on the JVM, on four contended vCPUs. By its work for each job, the script is refused without effect from about 300,000 jobs on; that size was not run. BullMQ's `clean` works in steps, and removed 500,000 jobs in 24 s on the native executable.
+**Limit.** The cleanup of 150,000 jobs took 8 s on the JVM, on four contended vCPUs. By its work for each job, the script is refused without effect from about 300,000 jobs on; that size was not run. Natively, 250,000 jobs worked with 2 GiB, and exceeded the script's memory with 512 MiB. BullMQ's `clean` works in steps, and removed 500,000 jobs in 24 s on the native executable.
 
 **Tests.** `ScriptTest.scriptDeletesAHistoryOf150000Jobs` and `LongWriteTest.firstAttemptWithEffectsAndUnlimitedWorkLocksItsSlot`.
 `ScriptTest.scriptDeletesAHistoryOf400000Jobs` is expected to fail. It imitates the commands for each job, without storing the jobs.

@@ -13,6 +13,7 @@
 
 **Second fix.** If the remaining members exceed the limit too, the trim now fails alone within `EXEC`, as in release 0.3.0, and the job is stored. So do `LTRIM` and `XTRIM`.
 The rollback exists so that no data is deleted unread; a trim returns no data, and a failed one deletes none. In a script or `RJ.TXN` it still rolls back everything, since the error would end the script halfway.
+A second reader confirmed on real processes that a failed trim removes nothing. It does split a transaction that copies a range and then trims it: the elements are then in both keys, and only the trim's reply shows that.
 Sidekiq's second trim, by rank, keeps the set at its maximum size.
 
 **Open.** That trim still fails; each remaining member counts twice, in its row and its rank key. It needs a removal that spans several log entries.
