@@ -811,6 +811,9 @@ The server now [ends a stalled pipeline](bugs/gateway-pipeline-deadlock.md) with
 `PromiseConflictsTest.moveIsRefusedIfAStoppedReplicaOfItsTargetLacksSpace` gets its first refusal from the leader instead of the command, and expects the leader's text in the second.
 A leader first asks its members within 5 s of its election, and the test could stop the replica before that. A member that stops so early is still unknown.
 
+A second reader found the test weaker than the old one: its own move makes the leader ask the replica, so it covers neither an early stop nor the periodic request.
+No test shows the unknown member. A restart of the group without it cannot, since the group then waits for it. On real processes, also beside followers of 0.3.0, the periodic request made a leader refuse growth in time.
+
 ## Narrower allowances, and restored assertions
 
 This section is by the change's author.
