@@ -845,3 +845,7 @@ This section is by a second reader. They pass with their workloads unchanged, ex
 - `SpaceShortageTest.popsWithTokensDoNotWriteTheQueueIntoTheReserve` counted the log's bytes. Its replacements show that a reply is dropped, but not that a group leaves its disk reserve, so they are weaker.
 - `CommandCostTest` follows the limit of a token from 200,000 elements to a million, and still tests both sides of it. `FakeServer` only gained the new pushes and commands.
 - `GatewayCommandsTest.transactionCallsALargeScript1000Times` also uses a namespace and a second script, which is stricter.
+
+## The withheld reply of a stop
+
+**Second reading** of `ConnectionDrainerTest`: it still requires an open connection through a first stall of 2 s, and is stricter about the reply's delay. It is weaker for a second stall, which now closes the connection after 500 ms.

@@ -20,4 +20,18 @@ So only the last row shows a change. No run had a violation, and no roll a faile
 The gateway's rows are `redis-benchmark` against `cluster up --groups 2`. No fix aimed at the roll's p99, so its fall probably reflects the host.
 The cores per group and the CPU time per request were higher in all three pairs. That needs a repeat on a quiet host.
 
-A command without a key now waits for the connection's earlier ones, so each change of channel costs a commit. A namespace has one slot, and is not affected. Batching consecutive messages for one group is left to try.
+A command without a key now waits for the connection's earlier ones, so each change of channel costs a commit. A namespace has one slot, and is not affected. Consecutive messages for one group have since been [batched](bugs/publish-pipeline-outlasts-stop.md).
+
+## The fixes of the outages
+
+159547a5 and e76cbc03, both native, alternately on the same kind of VM. The vCPUs waited 98, 10 and 45 s in the runs of 159547a5, and under 14 s in each of e76cbc03. No run had a violation or a failed request, and no row shows a change beyond its spread.
+
+| Each run | 159547a5 | e76cbc03 |
+| --- | --- | --- |
+| 24-group roll of 15 s: worst group's write p99, ms | 25, 15, 21 | 16, 16, 17 |
+| The same: cores per group | 0.68, 0.68, 0.70 | 0.69, 0.71, 0.70 |
+| Java client, 512 requests in flight, 80% reads: thousands a second | 209, 203, 176 | 193, 196, 207 |
+| The same: server CPU time per request, µs | 55, 55, 61 | 57, 56, 54 |
+| `benchmarks/cold-restart.py`: seconds until all 16 groups serve | Not run | 3.2, 3.2, 3.1 |
+
+In that restart, the DNS records came after 2.2 s, the volumes were at least 60% full, and none of about 24,000 writes was lost. On d257bcdd, three of its 16 groups waited for good: their leaders had demoted a member that was killed some milliseconds earlier.
