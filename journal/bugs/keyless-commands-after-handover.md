@@ -26,4 +26,6 @@ The other commands and libraries keep the exception: a client that lists two mem
 An independent test of the clients found that Jedis's `publish` throws in the same way after a planned leader change. A follower relays that too, with a token, and closes the connection after an error, so that no later write passes it (`StockClientsTest.jedisPublishesAfterALeaderChange`).
 A connection on which a write was redirected keeps the exception, since the message may belong to that write's pipeline.
 
-`jedisScansTheCluster` then failed once with `MOVED`, right after `init`. By reading, a follower relayed nothing until its store had applied the group's format. It now relays unless that format is 5, which release 0.2.0 may lead. A leader that hands over while the `SCAN` waits still replies `MOVED`, so the test now has stable leaders. Forty repetitions reproduced neither cause.
+`jedisScansTheCluster` then failed with `MOVED` in two full runs, right after `init`. A follower relayed nothing until its store had applied format 6, and a new group passes through format 5. Jedis throws at a redirection anyway, so a follower now relays in any format.
+The first guess, a store without any format, was wrong, and the JVM's slow start hid the race: natively, 25 of 40 repetitions failed before the fix, and none after it.
+A leader that hands over while the `SCAN` waits still replies `MOVED`, so the test has stable leaders.

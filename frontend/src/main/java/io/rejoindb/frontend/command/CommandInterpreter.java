@@ -179,11 +179,12 @@ public final class CommandInterpreter {
         && topology.getSlotMap().getRanges(group).isEmpty()
         && !client.getGroupRedirects().namesGroups()
         && !client.acceptsFeedProgress()
+        && client.getContext().replica().acceptsGateways()
         && canRelayCommand();
   }
 
   private boolean canRelayCommand() {
-    return client.getContext().replica().mayAcceptGateways()
+    return client.getContext().replica().hasRelayEngines()
         && !client.getTransaction().isOpen()
         && !client.getSequence().isRedirectionOpen()
         && !client.getSequence().hasOpenRefusal()

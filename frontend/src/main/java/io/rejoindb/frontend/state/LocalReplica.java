@@ -51,8 +51,8 @@ public interface LocalReplica {
     return false;
   }
 
-  /** Like {@link #acceptsGateways}, but also true until this replica has applied a format. */
-  default boolean mayAcceptGateways() {
+  /** Returns whether it can relay a command, whether or not the leader's release accepts that. */
+  default boolean hasRelayEngines() {
     return acceptsGateways();
   }
 

@@ -82,10 +82,8 @@ record NodeReplica(NodeHandle node, GroupId group, Gossip gossip) implements Loc
   }
 
   @Override
-  public boolean mayAcceptGateways() {
-    RecordService records = node.findRecordService();
-    GroupState state = records == null ? null : records.findGroupState();
-    return state == null || !state.format().equals(GroupFormat.ENTRY_MARKS);
+  public boolean hasRelayEngines() {
+    return true;
   }
 
   @Override
