@@ -118,13 +118,15 @@ public final class LatencyPlot {
     double previousX = Double.NEGATIVE_INFINITY;
     for (Statistics.Event event : statistics.events()) {
       double x = getX(event.seconds());
-      if (x - previousX >= MIN_EVENT_LABEL_DISTANCE) {
+      // A label may move right by one distance, so that both of two close events have one.
+      if (x >= previousX) {
+        double labelX = Math.max(x, previousX + MIN_EVENT_LABEL_DISTANCE);
         append("<path d='M%.1f %d V%d' stroke='#999' stroke-dasharray='3'/>", x, TOP, BOTTOM);
         append(
             "<text transform='translate(%.1f %d) rotate(-90)' text-anchor='end' font-size='10'"
                 + " fill='#555'>%s</text>",
-            x - 3, TOP + 2, escapeText(event.label()));
-        previousX = x;
+            labelX - 3, TOP + 2, escapeText(event.label()));
+        previousX = labelX;
       }
     }
   }
